@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
@@ -254,7 +255,7 @@ func BenchmarkRestore(b *testing.B) {
 			Key: w.fleet.Name(k), Value: entry.ValueOf(zeros), CreateRevision: int64(k) + 2, ModRevision: int64(k) + 2, Version: 1,
 		})
 	}
-	must(w.archive.Bootstrap(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
+	must(bootstrap.Found(w.ctx, w.archive, w.head.Head, must(seed.State()), entry.Body{}))
 	w.head = must(w.archive.CurrentHead(w.ctx))
 
 	chunks := make([]head.Chunk, int(*behind*float64(w.fleet.Bytes())/chunkBytes))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 )
 
 func adoptCommand() *cobra.Command {
@@ -29,7 +30,7 @@ func adoptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		done, err := a.Adopt(cmd.Context(), *from)
+		done, err := identity.Adopt(cmd.Context(), a, *from)
 		if err != nil {
 			return err
 		}
@@ -57,9 +58,9 @@ func refuseCopy(ctx context.Context, a *archive.Archive) error {
 		return nil
 	}
 	if err == nil {
-		_, err = a.Identity(ctx, v.Cluster)
+		_, err = identity.Read(ctx, a, v.Cluster)
 	}
-	if errors.Is(err, archive.ErrCopy) {
+	if errors.Is(err, identity.ErrCopy) {
 		return fmt.Errorf("%w. No node answers here until you run `cairn adopt`, so do that first if this is now the cluster's home. "+
 			"For a second cluster with the same data, use `cairn restore`", err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
@@ -40,7 +41,7 @@ func writeHistory(t *testing.T, b bucket.Bucket) string {
 	if _, err := a.PutHead(t.Context(), h, ""); err != nil {
 		t.Fatal(err)
 	}
-	return archive.ChunkName(c)
+	return objname.Chunk(c)
 }
 
 func TestCommandsThatNeedOnlyTheBucket(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
@@ -31,7 +32,7 @@ func verifyCommand() *cobra.Command {
 			return verifyBackup(cmd, copied)
 		}
 		warnOfRollback(cmd, a)
-		return verify(cmd, a)
+		return verifyBucket(cmd, a)
 	}
 	return cmd
 }
@@ -47,13 +48,13 @@ func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup holds revisions %d to %d, the last written at %s\n",
 			max(s.Floor.Revision, 1), s.Tip.Revision, s.Written().UTC().Format(time.RFC3339))
-		err = errors.Join(err, verify(cmd, s.Archive))
+		err = errors.Join(err, verifyBucket(cmd, s.Archive))
 	}
 	return err
 }
 
-func verify(cmd *cobra.Command, a *archive.Archive) error {
-	report, err := a.Verify(cmd.Context())
+func verifyBucket(cmd *cobra.Command, a *archive.Archive) error {
+	report, err := verify.Archive(cmd.Context(), a)
 	out := cmd.OutOrStdout()
 	for _, damage := range report.Damaged {
 		fmt.Fprintln(out, damage)

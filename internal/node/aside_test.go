@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
 func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
@@ -31,7 +32,7 @@ func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
 		t.Fatal(err)
 	}
 	v.Tip = entry.Origin
-	tails, err := m.archive.Tails(t.Context(), &v.Head, logs)
+	tails, err := rebuild.Tails(t.Context(), m.archive, &v.Head, logs)
 	if err != nil || len(tails) != 1 || tails[0].Last() != unflushed.Position {
 		t.Errorf("a recovery would find %v, %v", tails, err)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 // keptForEver is more revisions than a cluster has behind it if its clients compact it.
@@ -17,7 +17,7 @@ const keptForEver = 1_000_000_000
 
 // keepToBlocks keeps a leader's revisions out of other histories' blocks, until ctx ends.
 func (m *member) keepToBlocks(ctx context.Context) {
-	k := archive.BlockKeeper{Archive: m.archive, Jump: func(ctx context.Context, revision int64) error {
+	k := revisions.Keeper{Archive: m.archive, Jump: func(ctx context.Context, revision int64) error {
 		if s := m.history.Current(); m.head.Load().Keep.Retention == 0 && s.Revision()-s.Compacted() > keptForEver {
 			return errors.New("a jump would compact history that is kept for ever, so the cluster will use the same revisions as its restores")
 		}

@@ -8,13 +8,14 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 )
 
 func TestARestoreRefusesWhatADeposedLeaderPutOverAHeadThatWasPutBack(t *testing.T) {
 	t.Parallel()
 	b := newBranch(t)
 	restore := func(at archive.RestorePoint) error {
-		_, _, err := b.parts.archive.Fork(t.Context(), archive.New(memory.New(time.Now), archive.Options{}), at, 77)
+		_, _, err := bootstrap.Fork(t.Context(), b.parts.archive, archive.New(memory.New(time.Now), archive.Options{}), at, 77)
 		return err
 	}
 	b.flush(puts("confirmed", 1)...)

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 )
 
 const (
@@ -36,8 +37,8 @@ func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) e
 		if now, err := p.archive.CheckedHead(ctx); err != nil || now.Cluster != v.Cluster {
 			return true
 		}
-		_, err := p.archive.Identity(ctx, v.Cluster)
-		return !errors.Is(err, archive.ErrCopy)
+		_, err := identity.Read(ctx, p.archive, v.Cluster)
+		return !errors.Is(err, identity.ErrCopy)
 	})
 }
 
@@ -68,16 +69,16 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 			brokenAt = 0
 			return
 		}
-		switch id, err := p.archive.Identity(ctx, before.Head.Cluster); {
+		switch id, err := identity.Read(ctx, p.archive, before.Head.Cluster); {
 		case err == nil && id != 0 && id != p.identity:
 			p.logger.Error("the bucket was adopted while this node ran; restart every node that ran then, and the clients")
-		case err == nil && id != 0, err != nil && !errors.Is(err, archive.ErrCopy):
+		case err == nil && id != 0, err != nil && !errors.Is(err, identity.ErrCopy):
 			brokenAt = 0
 		case brokenAt == 0:
 			brokenAt = r.Status().Head.Counter
 		case before.Head.Counter > brokenAt+1: // the very next put may have been under way already
 			p.logger.Warn("the objects under identity/ were changed while the cluster ran; writing them again")
-			if err := p.archive.MendIdentity(ctx, before.Head.Cluster, p.identity); err != nil {
+			if err := identity.Mend(ctx, p.archive, before.Head.Cluster, p.identity); err != nil {
 				p.logger.Warn("could not write the cluster's identity", "error", err)
 			}
 			brokenAt = 0
@@ -91,7 +92,7 @@ func (m *member) leaveIdentity(ctx context.Context) {
 	if m.doAndWait(func() error { h = m.replica.Status().Head; return nil }) != nil || !h.Released || h.Holder != m.Protocol.Self {
 		return
 	}
-	if err := m.archive.MendIdentity(ctx, h.Cluster, m.identity); err != nil {
+	if err := identity.Mend(ctx, m.archive, h.Cluster, m.identity); err != nil {
 		m.logger.Warn("could not check the cluster's identity", "error", err)
 	}
 }

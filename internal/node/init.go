@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 )
 
 // Init returns the cluster in a bucket, which it makes unless there is one, or the remains of one.
@@ -21,6 +22,6 @@ func Init(ctx context.Context, url string, logger *slog.Logger) (cluster uint64,
 	}
 	defaults := protocol.DefaultConfig()
 	first := defaults.Bootstrap(randomID(), time.Now().UnixMilli())
-	cluster, err = archive.New(b, archive.Options{URL: url, Open: stores.Open, Logger: logger}).Init(ctx, first)
+	cluster, err = bootstrap.Init(ctx, archive.New(b, archive.Options{URL: url, Open: stores.Open, Logger: logger}), first)
 	return cluster, cluster == first.Cluster, err
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 )
 
 // joinAlone returns a member that is not running yet.
@@ -212,7 +213,7 @@ func TestTheBucketsOwnDirectoryIsRefusedAsTheDataDirectory(t *testing.T) {
 }
 
 func initCluster(t *testing.T, p *deps) {
-	if _, err := archive.New(p.bucket, archive.Options{}).Init(t.Context(), p.Protocol.Bootstrap(1, 0)); err != nil {
+	if _, err := bootstrap.Init(t.Context(), archive.New(p.bucket, archive.Options{}), p.Protocol.Bootstrap(1, 0)); err != nil {
 		t.Fatal(err)
 	}
 }

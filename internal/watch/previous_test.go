@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 )
@@ -246,7 +246,7 @@ func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 				r.Flush()
 				r.putLarge("a", 1000)
 				r.Flush()
-				lost := archive.ChunkName(r.Chunks()[0])
+				lost := objname.Chunk(r.Chunks()[0])
 				c := r.connect()
 				c.setReading(false)
 				c.watch(Request{Range: prefix("a"), PrevKV: true})

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
@@ -233,7 +233,7 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 		before.watch(Request{Range: prefix("a"), Start: 2})
 		after.watch(Request{Range: prefix("a"), Start: 4})
 		settle()
-		if last := before.got[len(before.got)-1]; last.Damage == nil || !strings.Contains(last.Damage.Error(), archive.ChunkName(lost)) {
+		if last := before.got[len(before.got)-1]; last.Damage == nil || !strings.Contains(last.Damage.Error(), objname.Chunk(lost)) {
 			r.t.Errorf("the damage is %v", last.Damage)
 		}
 		before.expect("1 created at 42", "1 PUT a@2", "1 canceled")

@@ -16,7 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -100,7 +100,7 @@ func TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched(t *testin
 	await("a prelude", func(h head.Head) bool { return h.Floor.Revision == deletion.Header.Revision })
 	h := await("a chunk of renewals", func(h head.Head) bool { return len(h.Chunks) > 0 && h.Chunks[len(h.Chunks)-1].Inline == "" })
 	await("its deletion", func(head.Head) bool {
-		_, err := os.Stat(c.ObjectPath(archive.ChunkName(h.Chunks[len(h.Chunks)-1])))
+		_, err := os.Stat(c.ObjectPath(objname.Chunk(h.Chunks[len(h.Chunks)-1])))
 		return os.IsNotExist(err)
 	})
 
@@ -110,7 +110,7 @@ func TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched(t *testin
 		must(t, cluster.Await(clustertest.Context(t), "inspect to know the prelude", func(ctx context.Context) error { // an index may go meanwhile
 			inspect := exec.CommandContext(ctx, binary, append([]string{"inspect", "--bucket", c.BucketURL()}, args...)...)
 			inspect.Env = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}
-			if said, err := inspect.CombinedOutput(); err != nil || !strings.Contains(string(said), archive.ChunkName(h.Prelude.Chunk)) {
+			if said, err := inspect.CombinedOutput(); err != nil || !strings.Contains(string(said), objname.Chunk(h.Prelude.Chunk)) {
 				return fmt.Errorf("inspect %s ended with %v, having said: %s", args, err, said)
 			}
 			return nil

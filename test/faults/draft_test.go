@@ -11,6 +11,8 @@ import (
 	"github.com/cairn-kv/cairn/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -35,11 +37,11 @@ func TestASuccessorFinishesAKilledLeadersSnapshot(t *testing.T) {
 	tr.leader().Kill()
 	put(56, 64) // so that the snapshot needs values that have been replaced
 	tr.awaitHead("that snapshot", func(h head.Head) bool {
-		return slices.ContainsFunc(h.Snapshots, func(s head.Snapshot) bool { return archive.SnapshotName(s) == draft.Name })
+		return slices.ContainsFunc(h.Snapshots, func(s head.Snapshot) bool { return objname.Snapshot(s) == draft.Name })
 	})
 	b, err := s3.Open(t.Context(), tr.cluster.BucketURL())
 	tr.must(err)
-	report, err := archive.New(b, archive.Options{}).Verify(tr.patience())
+	report, err := verify.Archive(tr.patience(), archive.New(b, archive.Options{}))
 	if tr.must(err); len(report.Damaged) > 0 || report.Snapshots == 0 {
 		t.Errorf("%d snapshots are sound, and %v damaged", report.Snapshots, report.Damaged)
 	}

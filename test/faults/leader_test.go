@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/record"
@@ -51,7 +51,7 @@ func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 
 	// One request may have been past the lease check, but not a put of the head.
 	for _, r := range uploads {
-		named := slices.ContainsFunc(tr.reader.Chunks, func(c head.Chunk) bool { return strings.HasSuffix(r.Object, archive.ChunkName(c)) })
+		named := slices.ContainsFunc(tr.reader.Chunks, func(c head.Chunk) bool { return strings.HasSuffix(r.Object, objname.Chunk(c)) })
 		if len(uploads) > 1 || r.Object == headObject || named {
 			t.Errorf("after waking, %s sent %+v", leader, r)
 		}
@@ -151,5 +151,5 @@ func TestMajorityTakesOverFromALeaderThatIsCutOff(t *testing.T) {
 func (tr *trial) recordObject(n *cluster.Node) string {
 	h, err := tr.cluster.Head(tr.patience())
 	tr.must(err)
-	return cluster.Prefix + "/" + archive.NodeName(h.Cluster, n.Name)
+	return cluster.Prefix + "/" + objname.Node(h.Cluster, n.Name)
 }

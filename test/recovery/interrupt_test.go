@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/internal/tool/recovery"
 )
 
@@ -167,7 +168,7 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 			t.Fatalf("interrupted at request %d: %s was confirmed at revision %d, and is %v", at, key, revision, kv)
 		}
 	}
-	report, err := a.Verify(ctx)
+	report, err := verify.Archive(ctx, a)
 	if check(err); len(report.Damaged) > 0 {
 		t.Fatalf("interrupted at request %d: %v", at, report.Damaged)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -16,7 +16,7 @@ import (
 // By then every other record is an hour newer. The operator who deletes it decides to do without.
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
-		w.dieAfterWritesAlone(2, weather{cannotGet: archive.NodeName(w.head.Cluster, w.holder().name)})
+		w.dieAfterWritesAlone(2, weather{cannotGet: objname.Node(w.head.Cluster, w.holder().name)})
 		w.bucketSkew += 2 * time.Hour
 		w.runFor(70 * second)
 	})
@@ -25,7 +25,7 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead
 func TestATakeoverGoesOnOnceARecordThatCannotBeReadIsDeleted(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
 		old := w.holder()
-		record := archive.NodeName(w.head.Cluster, old.name)
+		record := objname.Node(w.head.Cluster, old.name)
 		old.kill()
 		for _, n := range w.others(old) {
 			n.weather.cannotGet = record
@@ -311,7 +311,7 @@ func TestALeaderThatHasReadOfItsSuccessorPutsNothingOnAHeadThatIsPutBack(t *test
 		if voter == w.holder() {
 			voter = w.others(old)[1]
 		}
-		w.expect(w.objects.Delete(context.Background(), archive.NodeName(last.Cluster, voter.name)) == nil, "a record can be deleted")
+		w.expect(w.objects.Delete(context.Background(), objname.Node(last.Cluster, voter.name)) == nil, "a record can be deleted")
 		voter.weather.losesRecord = true
 		w.runFor(200 * ms)
 		newest := w.head

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 func TestASnapshotIsFinishedThoughEachLeaderIsKilled(t *testing.T) {
@@ -23,7 +23,7 @@ func TestASnapshotIsFinishedThoughEachLeaderIsKilled(t *testing.T) {
 			return ""
 		})
 		draft = manifest().Draft
-		isDraft := func(s head.Snapshot) bool { return archive.SnapshotName(s) == draft.Name }
+		isDraft := func(s head.Snapshot) bool { return objname.Snapshot(s) == draft.Name }
 		var victim *node
 		for kills := 0; !slices.ContainsFunc(manifest().Snapshots, isDraft); kills++ {
 			w.expect(kills < 30, "the draft is finished")

@@ -171,7 +171,7 @@ var mistakes = []mistake{
 	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 38, edits: []edit{
-		{"storage/archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
+		{"storage/archive/sweep.go", "return o.Last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 18, edits: []edit{
 		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
@@ -249,12 +249,12 @@ var mistakes = []mistake{
 	{name: "a bidder gives no notice", story: "TestAWinnerThatGaveNotice", edits: []edit{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
-		{"storage/archive/records.go", "o.ETag == after[o.Name].ETag", `after[o.Name].ETag != ""`}}},
+		{"storage/archive/roster/records.go", "o.ETag == after[o.Name].ETag", `after[o.Name].ETag != ""`}}},
 	{name: "a check that got one of its reads is repeated at once", story: "TestAThrottledWinnerLeavesRoom", edits: []edit{
 		{"replication/protocol/announce.go", "if split {", "if false {"},
 	}},
 	{name: "the records that were read are forgotten", story: "TestAThrottledWinnerKeeps", edits: []edit{
-		{"storage/archive/records.go", "a.NoteNode(head.NodeVersion{Node: n, ETag: etag})", ""}}},
+		{"storage/archive/roster/records.go", "a.NoteNode(head.NodeVersion{Node: n, ETag: etag})", ""}}},
 	{name: "reads that fail are repeated at once", story: "TestNodesWithoutALeaderBackOff", edits: []edit{
 		{"replication/protocol/hedge.go", "m.readFailures++", ""}}},
 	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
@@ -299,16 +299,16 @@ var mistakes = []mistake{
 	{name: "a record of the node's own name tells it nothing", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
 		{"replication/protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
 	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
-		{"storage/archive/archive.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
+		{"storage/archive/roster/replace.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
 	{name: "a twin's word of the node's own head keeps its record out", story: "TestALeaderWithoutVotersGoesOnThoughATwins", edits: []edit{
-		{"storage/archive/archive.go", " && other.Seen.Holder != n.Member", ""}}},
+		{"storage/archive/roster/replace.go", " && other.Seen.Holder != n.Member", ""}}},
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
-		{"storage/archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
+		{"storage/archive/roster/replace.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
 		{"replication/protocol/announce.go", "listed = final", "listed = true"},
 		{"replication/protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.BucketTimeout,"}}},
 	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
-		{"storage/archive/records.go", " && dispensable(o.Modified)", ""}}},
+		{"storage/archive/roster/records.go", " && dispensable(o.Modified)", ""}}},
 	{name: "a bidder that is cut off leads at once", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidder", edits: []edit{
 		{"replication/protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
 	{name: "only a recovery ends a halt after a second bid", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughALosersBid", edits: []edit{
@@ -341,7 +341,7 @@ var mistakes = []mistake{
 	{name: "a missing value is sent as the verdict on a large write", seed: 12, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 163, edits: []edit{
-		{"storage/archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
+		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
 	{name: "only the newest snapshot is searched for a value", seed: 1218, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
 	{name: "the oldest retained revision is not searched for a value", seed: 16021, edits: []edit{

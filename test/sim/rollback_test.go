@@ -10,7 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -258,7 +258,7 @@ func (w *world) dieAfterWritesAlone(writes int, then weather) {
 
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
-		w.dieAfterWritesAlone(2, weather{cannotGet: archive.NodeName(w.head.Cluster, w.holder().name)})
+		w.dieAfterWritesAlone(2, weather{cannotGet: objname.Node(w.head.Cluster, w.holder().name)})
 	})
 }
 
@@ -418,7 +418,7 @@ func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
 		}
 		w.finely("the bid has landed", func() bool { return w.holder() == late })
 		for _, n := range rest {
-			w.expect(w.objects.Delete(context.Background(), archive.NodeName(last.Cluster, n.name)) == nil, "the records can be deleted")
+			w.expect(w.objects.Delete(context.Background(), objname.Node(last.Cluster, n.name)) == nil, "the records can be deleted")
 		}
 		late.weather = weather{refusesPuts: true}
 		w.until("the learner follows the second winner", func() bool { return learner.process.replica.Route().Leader == late.name })
@@ -442,7 +442,7 @@ func TestALeaderThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack(
 				heir := head.Node{Member: old.process.self, Serial: 1, Seen: w.head.Mark()}
 				heir.Incarnation++
 				heir.Seen.Holder, heir.Seen.Epoch, heir.Seen.Counter = heir.Member, w.head.Epoch+1, w.head.Counter+2
-				name := archive.NodeName(w.head.Cluster, old.name)
+				name := objname.Node(w.head.Cluster, old.name)
 				_, err := w.objects.Put(context.Background(), name, heir.Encode(), bucket.Condition{})
 				w.expect(err == nil, "the record can be put")
 				w.replaceHead(w.head)
@@ -468,7 +468,7 @@ func TestALeaderWithoutVotersGoesOnThoughATwinsRecordTellsOfItsOwnNewestHead(t *
 		w.runFor(2 * second)
 		twin := head.Node{Member: leader.process.self, Serial: 1, Seen: w.head.Mark()}
 		twin.Incarnation++
-		_, err := w.objects.Put(context.Background(), archive.NodeName(w.head.Cluster, leader.name), twin.Encode(), bucket.Condition{})
+		_, err := w.objects.Put(context.Background(), objname.Node(w.head.Cluster, leader.name), twin.Encode(), bucket.Condition{})
 		w.expect(err == nil, "the record can be put")
 		w.clearWeather()
 		w.awaitService(5*second, leader)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // In these stories a second winner leads on a head that was put back, while the first branch has a write that only its voters hold.
@@ -98,7 +98,7 @@ func TestATakeoverDoesNotPreferASecondWinnersLogToAConfirmedWrite(t *testing.T) 
 		newest := w.head
 		w.replaceHead(last)
 		w.finely("the bid has landed", func() bool { return w.holder() == later })
-		later.weather = weather{refusesPuts: true, losesRecord: true, cannotGet: archive.NodeName(last.Cluster, newest.Holder.Name)}
+		later.weather = weather{refusesPuts: true, losesRecord: true, cannotGet: objname.Node(last.Cluster, newest.Holder.Name)}
 		w.finely("the second winner leads", func() bool { return later.process.replica.Route().Leader == later.name })
 		w.runFor(100 * ms)
 		for _, n := range w.nodes {
@@ -131,7 +131,7 @@ func TestNoHaltedNodeOfASecondBranchReachesFurtherThanAConfirmedWrite(t *testing
 		w.confirmUnflushed(old, learner)
 		old.kill()
 		w.replaceHead(last)
-		setWeather(weather{cannotGet: archive.NodeName(last.Cluster, old.name)}, voters...)
+		setWeather(weather{cannotGet: objname.Node(last.Cluster, old.name)}, voters...)
 		w.finely("a bid has landed", func() bool { return w.holder() != old })
 		w.runFor(second)
 		w.replaceHead(head.Version{})

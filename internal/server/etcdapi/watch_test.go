@@ -30,6 +30,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/test/known"
 )
@@ -224,7 +225,7 @@ func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
 	f.node.History.Reset(state)
 
 	r := <-f.Watch(ctx, "a", clientv3.WithRev(2))
-	if r.CompactRevision != 0 || r.Err() == nil || !strings.Contains(r.Err().Error(), archive.ChunkName(lost)) {
+	if r.CompactRevision != 0 || r.Err() == nil || !strings.Contains(r.Err().Error(), objname.Chunk(lost)) {
 		t.Errorf("compacted to %d, with the error %v", r.CompactRevision, r.Err())
 	}
 }
@@ -242,7 +243,7 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 
 	alone := f.watch(t.Context(), doomed)
 	must(alone.Recv())
-	if _, err := alone.Recv(); status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
+	if _, err := alone.Recv(); status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), objname.Chunk(lost)) {
 		t.Errorf("a stream with no other watch ends with %v", err)
 	}
 
@@ -250,7 +251,7 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 	must(0, python.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: doomed}}))
 	must(python.Recv())
 	must(python.Recv()) // which python3-etcd3 overlooks
-	if r, err := addWatch(python, "c"); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
+	if r, err := addWatch(python, "c"); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), objname.Chunk(lost)) {
 		t.Errorf("Python's stream goes on with %v, %v", r, err)
 	}
 
@@ -260,7 +261,7 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(shared.Recv())
-	if r := must(shared.Recv()); r.WatchId != 9 || !r.Canceled || !strings.Contains(r.CancelReason, archive.ChunkName(lost)) {
+	if r := must(shared.Recv()); r.WatchId != 9 || !r.Canceled || !strings.Contains(r.CancelReason, objname.Chunk(lost)) {
 		t.Errorf("the watch that needs the chunk gets %v", r)
 	}
 	revision := n.Put("b", "")
@@ -277,10 +278,10 @@ func besideAnother(t *testing.T) (f fixture, n *historytest.Node, lost head.Chun
 		n.Flush()
 	}
 	lost = n.Chunks()[1]
-	data, _, _ := n.Bucket.Get(t.Context(), archive.ChunkName(lost))
+	data, _, _ := n.Bucket.Get(t.Context(), objname.Chunk(lost))
 	n.Lose(lost)
 	f = serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History)}, etcdapi.Options{})
-	return f, n, lost, f.Watch(t.Context(), "b"), func() { must(n.Bucket.Put(t.Context(), archive.ChunkName(lost), data, bucket.Condition{})) }
+	return f, n, lost, f.Watch(t.Context(), "b"), func() { must(n.Bucket.Put(t.Context(), objname.Chunk(lost), data, bucket.Condition{})) }
 }
 
 // endOf returns the revision after a watch's last event, and the error with which it ended.
@@ -303,7 +304,7 @@ func TestAStockClientWithOtherWatchesIsToldOfDamageWhenItTriesAgain(t *testing.T
 	if r := <-f.Watch(t.Context(), "a", clientv3.WithRev(lost.Last.Revision+1)); len(r.Events) == 0 {
 		t.Errorf("a watch from beyond the damage gets %v", r.Err())
 	}
-	if _, err := endOf(t, f, next); !strings.Contains(fmt.Sprint(err), archive.ChunkName(lost)) {
+	if _, err := endOf(t, f, next); !strings.Contains(fmt.Sprint(err), objname.Chunk(lost)) {
 		t.Errorf("from revision %d: %v", next, err)
 	}
 	mend()

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/test/known"
 )
@@ -109,7 +110,7 @@ func watchAloneOverDamage(t *testing.T, proxied bool) {
 	must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lost.Last.Revision})))
 	_, err = stream.Recv()
 	must(t, err)
-	if r, err := stream.Recv(); !strings.Contains(r.GetCancelReason(), archive.ChunkName(lost)) {
+	if r, err := stream.Recv(); !strings.Contains(r.GetCancelReason(), objname.Chunk(lost)) {
 		t.Errorf("got %v, %v", r, err)
 	}
 }

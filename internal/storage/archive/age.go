@@ -86,7 +86,7 @@ func (k *Maintainer) firstStamp(ctx context.Context, chunks []head.Chunk) (int, 
 		stamp, known := k.stamps.get(c.Last.Index)
 		if !known {
 			var err error
-			if stamp, err = k.archive.lastStamp(ctx, c); err != nil && !isDamage(err) {
+			if stamp, err = k.archive.lastStamp(ctx, c); err != nil && !IsDamage(err) {
 				return 0, stamp, err
 			}
 			k.stamps.add(c.Last.Index, stamp, 1)

@@ -5,7 +5,11 @@
 // Every byte that it hands out has passed a checksum which binds it to its
 // object and offset, so damage costs an error that names the object, never a
 // wrong answer or a gap. It decides nothing about who may write: the head is put
-// by its caller, and a [Keeper] acts only through the [Holder] of the lease.
+// by its caller, and a [Maintainer] acts only through the [Holder] of the lease.
+//
+// The packages in this folder have the work that is not a running node's: bootstrap,
+// identity, rebuild, revisions, spool and verify build on an Archive, which itself
+// builds on chain, objname and roster.
 //
 // All calls block. With a Parallelism of 1 none starts a goroutine or waits for
 // another call, and time passes only through Options, so a simulation can run it.
@@ -18,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +30,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/roster"
 )
 
 var (
@@ -89,6 +94,8 @@ const (
 
 // An Archive is one cluster's bucket. It is safe for concurrent use.
 type Archive struct {
+	*roster.Roster
+
 	bucket bucket.Bucket
 	opts   Options
 	cache  *diskCache
@@ -101,14 +108,11 @@ type Archive struct {
 	downloads downloads
 	damage    damageReports
 
-	badRecords sync.Map    // the names that have been logged
-	recordTags sync.Map    // the ETag that each record is believed to have, or "" for none
-	sawSealed  atomic.Bool // this process has saved or found a sealed log
-	records    recordCache
-	unnamed    unnamed
-	reading    reading
-	losses     losses
-	partPutAt  atomic.Pointer[time.Time] // when the last part of a snapshot was uploaded
+	sawSealed atomic.Bool // this process has saved or found a sealed log
+	unnamed   unnamed
+	reading   reading
+	losses    losses
+	partPutAt atomic.Pointer[time.Time] // when the last part of a snapshot was uploaded
 }
 
 // New returns the archive in b. It empties the cache, and makes no request.
@@ -124,7 +128,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 	if o.Sleep == nil {
 		o.Sleep = wait.Sleep
 	}
-	return &Archive{
+	a := &Archive{
 		bucket: b,
 		opts:   o,
 		cache:  newDiskCache(o.CacheDir, o.CacheBytes, o.DiskFreeBytes, o.DiskTimeout),
@@ -135,12 +139,20 @@ func New(b bucket.Bucket, o Options) *Archive {
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),
 	}
+	a.Roster = roster.New(roster.Config{Bucket: b, Logger: o.Logger, Parallelism: o.Parallelism, ReadHead: a.ReadHead, CheckTraced: a.checkTraced})
+	return a
 }
+
+// Bucket returns the bucket that a is in.
+func (a *Archive) Bucket() bucket.Bucket { return a.bucket }
+
+// Options returns a's, with the defaults filled in.
+func (a *Archive) Options() Options { return a.opts }
 
 // ReadHead makes one attempt to read the head. It returns the zero Version if
 // there is none, and the ETag alone beside head.Damaged.
 func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
-	data, etag, err := a.bucket.Get(ctx, headName)
+	data, etag, err := a.bucket.Get(ctx, objname.Head)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return head.Version{}, nil
 	}
@@ -150,7 +162,7 @@ func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 	h, err := head.Decode(data)
 	if err != nil {
 		// A head that is damaged or of another format stops a node, so the fault must be the object's, and not the path's.
-		if again, _, err := a.bucket.Get(ctx, headName); err != nil || !bytes.Equal(again, data) {
+		if again, _, err := a.bucket.Get(ctx, objname.Head); err != nil || !bytes.Equal(again, data) {
 			return head.Version{}, errors.New("read the head: it came damaged, and not the same again")
 		}
 	}
@@ -165,7 +177,7 @@ func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 
 // CurrentHead is ReadHead with retries.
 func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
-	err = a.retry(ctx, func() error {
+	err = a.Retry(ctx, func() error {
 		v, err = a.ReadHead(ctx)
 		return err
 	})
@@ -195,83 +207,21 @@ func explainHead(v head.Version, err error) error {
 // PutHead makes one attempt to replace the head whose ETag is over or, if that
 // is empty, to create the first.
 func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag string, err error) {
-	etag, err = a.bucket.Put(ctx, headName, h.Encode(), bucket.Condition{Absent: over == "", ETag: over})
+	etag, err = a.bucket.Put(ctx, objname.Head, h.Encode(), bucket.Condition{Absent: over == "", ETag: over})
 	if err != nil {
 		return "", fmt.Errorf("put the head: %w", err)
 	}
 	return etag, nil
 }
 
-// ReplaceNode returns one attempt to write a node's record, over the version that is known as
-// this is called. So however late the put lands, it never replaces a record that was made after
-// it, and which may be all that tells of a later head. Nor does it replace such a record of
-// another process of that name, as when this one was given up for dead.
-//
-// After bucket.ErrConditionFailed a later version is known, and a new attempt can be made at once.
-// Several attempts with one record may run side by side.
-func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error) {
-	name := NodeName(n.Seen.Cluster, n.Name)
-	over, _ := a.recordTags.LoadOrStore(name, "")
-	return func(ctx context.Context) error {
-		etag, err := a.bucket.Put(ctx, name, n.Encode(), bucket.Condition{Absent: over == "", ETag: over.(string)})
-		if err != nil {
-			err = fmt.Errorf("put %s: %w", name, err)
-			if known, _ := a.recordTags.Load(name); known != over || !errors.Is(err, bucket.ErrConditionFailed) {
-				return err
-			}
-			var data []byte
-			var readErr error
-			if data, etag, readErr = a.bucket.Get(ctx, name); readErr != nil && !errors.Is(readErr, bucket.ErrNotFound) {
-				if _, stale := a.badRecords.Load(name); stale {
-					a.opts.Logger.Error("this node cannot replace its own record before it is read or deleted", "object", name, "error", readErr)
-				}
-				return fmt.Errorf("read %s, so as to replace it: %w", name, readErr)
-			}
-			// A leader announces its own heads, and may have to tell of one before it takes in the next.
-			other, undecoded := head.DecodeNode(data)
-			if bytes.Equal(data, n.Encode()) {
-				err = nil // another copy has landed
-			}
-			if undecoded == nil && other.Member != n.Member && other.Seen.Holder != n.Member && !n.Seen.Covers(other.Seen) &&
-				!a.recoveredBetween(ctx, other.Seen, n.Seen) {
-				return fmt.Errorf("%s is process %v's, and tells of a head that this one has not seen", name, other.Member)
-			}
-			if n.Seen.Tip.Epoch > other.Seen.Epoch { // the bucket may have been put back, with this record
-				if err := a.checkTraced(ctx, n.Seen); err != nil {
-					return err
-				}
-			}
-		}
-		a.recordTags.CompareAndSwap(name, over, etag) // unless another attempt has learned more
-		if err == nil && !a.noteOwnNode(head.NodeVersion{Node: n, ETag: etag}) {
-			return fmt.Errorf("%s has been replaced already: %w", name, bucket.ErrConditionFailed)
-		}
-		return err
-	}
-}
-
-// recoveredBetween reports whether the head shows a recovery after one mark, and no later than the other.
-func (a *Archive) recoveredBetween(ctx context.Context, earlier, later head.Mark) bool {
-	if later.Epoch <= earlier.Epoch {
-		return false
-	}
-	v, err := a.ReadHead(ctx)
-	return err == nil && earlier.Epoch < v.Recovered && v.Recovered <= later.Epoch && earlier.Check(&v.Head) == nil
-}
-
-// PutNode makes one attempt to write a record over whatever is there. A node uses ReplaceNode.
-func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
-	return a.put(ctx, NodeName(n.Seen.Cluster, n.Name), n.Encode())
-}
-
 // PublishNode is PutNode with retries.
 func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
-	return a.retry(ctx, func() error { return a.PutNode(ctx, n) })
+	return a.Retry(ctx, func() error { return a.PutNode(ctx, n) })
 }
 
 // CurrentNodes is ReadNodes with retries.
 func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []head.Node, err error) {
-	err = a.retry(ctx, func() error {
+	err = a.Retry(ctx, func() error {
 		nodes, err = a.ReadNodes(ctx, cluster)
 		return err
 	})
@@ -295,7 +245,7 @@ func (a *Archive) putPacked(ctx context.Context, p *packer, footer *table) (head
 	}
 	p.retire(a.packers, a.opts.packerBytes())
 	// The keeper will soon fold this footer into an index.
-	a.tables.add(ChunkName(c), footer, footer.size())
+	a.tables.add(objname.Chunk(c), footer, footer.size())
 	return c, nil
 }
 

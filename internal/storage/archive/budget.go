@@ -17,7 +17,7 @@ func (o *Options) tablesBytes() int64 { return o.TransferBytes / 8 }
 // partBytes lets partsInFlight parts fit in a quarter of TransferBytes. Parts larger
 // than the default's would only leave a restore fewer to read at once.
 func (o *Options) partBytes() int {
-	return int(min(o.TransferBytes, DefaultTransferBytes) / 4 / partsInFlight)
+	return int(min(o.TransferBytes, DefaultTransferBytes) / 4 / PartsInFlight)
 }
 
 // spanBytes bounds one request for values, so that half of TransferBytes keeps many in flight.

@@ -1,7 +1,6 @@
-package archive
+package archive_test
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -9,34 +8,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
-
-func TestReadersOfALargeBlockTakeTurns(t *testing.T) {
-	a := New(nil, Options{TransferBytes: largeBlockBytes})
-	large, small := Packed{section: s2.Encode(nil, make([]byte, largeBlockBytes+1))}, Packed{section: s2.Encode(nil, []byte("x"))}
-	release := must(a.Admit(t.Context(), large))
-	must(a.Admit(t.Context(), small))()
-	impatient, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	if _, err := a.Admit(impatient, large); err == nil {
-		t.Error("two were admitted at once")
-	}
-	release()
-	must(a.Admit(t.Context(), large))()
-}
 
 func TestDownloadsInFlightStayWithinTransferBytes(t *testing.T) {
 	const chunks, chunkBytes, fit = 40, 100_000, 3
-	l := newLeader(t, Options{TransferBytes: fit*chunkBytes + chunkBytes/2}, Policy{})
+	l := NewLeader(t, Options{TransferBytes: fit*chunkBytes + chunkBytes/2}, Policy{})
 	for i := range chunks {
-		l.put(string(key(i)), chunkBytes)
-		l.flush()
+		l.Put(string(Key(i)), chunkBytes)
+		l.Flush()
 	}
 	var inFlight atomic.Int64
-	l.bucket.intercept(func(_, name string) error {
+	l.Bucket.Intercept(func(_, name string) error {
 		defer inFlight.Add(-1)
 		if n := inFlight.Add(1); n > fit {
 			t.Errorf("%s is one of %d downloads at once", name, n)
@@ -44,34 +30,34 @@ func TestDownloadsInFlightStayWithinTransferBytes(t *testing.T) {
 		time.Sleep(time.Millisecond) // a request takes time
 		return nil
 	})
-	if _, err := l.readValues(l.archive, l.head.Manifest, allKeys(l.State())); err != nil {
+	if _, err := l.ReadValues(l.Archive, l.Latest.Manifest, AllKeys(l.State())); err != nil {
 		t.Error(err)
 	}
-	l.wantRecords(l.reader())
+	wantRecords(l, l.Reader())
 	var readers sync.WaitGroup
-	for _, c := range l.head.Chunks {
-		readers.Go(func() { must(l.archive.FetchChunk(l.ctx, c)) })
+	for _, c := range l.Latest.Chunks {
+		readers.Go(func() { Must(l.Archive.FetchChunk(l.Ctx, c)) })
 	}
 	readers.Wait()
 }
 
-func (l *leader) wantRecords(a *Archive) {
-	if err := a.Records(l.ctx, l.head.Manifest, func(r entry.Record) error { l.wantRecord(r); return nil }); err != nil {
-		l.t.Fatal(err)
+func wantRecords(l *Leader, a *Archive) {
+	if err := a.Records(l.Ctx, l.Latest.Manifest, func(r entry.Record) error { l.WantRecord(r); return nil }); err != nil {
+		l.T.Fatal(err)
 	}
 }
 
 // To tell whether an index was lost or replaced, its reader fetches the newest.
 func TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget(t *testing.T) {
-	l := newLeader(t, small, Policy{IndexChunks: 2})
-	l.run(6, 3)
-	old := l.head.Index
-	l.run(4, 3)
-	l.replace(IndexName(old), nil)
+	l := NewLeader(t, Small, Policy{IndexChunks: 2})
+	l.Run(6, 3)
+	old := l.Latest.Index
+	l.Run(4, 3)
+	l.Replace(objname.Index(old), nil)
 	synctest.Test(t, func(t *testing.T) { // which fails if it waits for ever
-		o := l.opts
+		o := l.Opts
 		o.TransferBytes = old.Keys
-		if _, err := New(l.bucket, o).table(t.Context(), source{index: old}); !isDamage(err) && !errors.Is(err, ErrGone) {
+		if _, err := New(l.Bucket, o).IndexTable(t.Context(), old); !IsDamage(err) && !errors.Is(err, ErrGone) {
 			t.Errorf("got %v", err)
 		}
 	})
@@ -80,19 +66,19 @@ func TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget(t *testing.T) {
 // One after another, they would take a minute and a half.
 func TestARestoreReadsHundredsOfSmallChunksSideBySide(t *testing.T) {
 	const chunks, request = 600, 150 * time.Millisecond
-	l := newLeader(t, Options{}, Policy{})
+	l := NewLeader(t, Options{}, Policy{})
 	for i := range chunks {
-		l.put(string(key(i)), 4<<10)
-		l.flush()
+		l.Put(string(Key(i)), 4<<10)
+		l.Flush()
 	}
-	l.bucket.intercept(func(_, _ string) error {
+	l.Bucket.Intercept(func(_, _ string) error {
 		time.Sleep(request)
 		return nil
 	})
 	synctest.Test(t, func(t *testing.T) { // whose clock counts only the requests
 		began := time.Now()
-		state, _, err := New(l.bucket, l.opts).Restore(t.Context(), nil)
-		if err != nil || state.Position() != l.head.Tip {
+		state, _, err := New(l.Bucket, l.Opts).Restore(t.Context(), nil)
+		if err != nil || state.Position() != l.Latest.Tip {
 			t.Fatalf("the restore failed: %v", err)
 		}
 		if inARow := time.Since(began) / request; inARow > 20 {

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -101,8 +102,8 @@ func (c *diskCache) store(e extent, data []byte) {
 		_ = os.Remove(path)
 		return
 	}
-	name, _ := parseName(e.name)
-	for _, old := range c.files.add(e, cachedFile{path, name.last}, e.bytes+diskBlockBytes) {
+	name, _ := objname.Parse(e.name)
+	for _, old := range c.files.add(e, cachedFile{path, name.Last}, e.bytes+diskBlockBytes) {
 		_ = os.Remove(old.path)
 	}
 }

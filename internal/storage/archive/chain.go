@@ -6,97 +6,44 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // The helpers here tell which history an object is of without a head, by the
 // checksum chain.
 
-// A dataObject is a chunk, an index, or an object of a snapshot.
-type dataObject struct {
+// A DataObject is a chunk, an index, or an object of a snapshot.
+type DataObject struct {
 	bucket.Object
-	parsedName
+	objname.Parsed
 }
 
 func dataFolders(cluster uint64) []string {
-	return []string{folder(chunksPrefix, cluster), folder(indexesPrefix, cluster), folder(snapshotsPrefix, cluster)}
+	return []string{objname.Folder(objname.ChunksPrefix, cluster), objname.Folder(objname.IndexesPrefix, cluster), objname.Folder(objname.SnapshotsPrefix, cluster)}
 }
 
-// listData lists a cluster's immutable objects, and passes over names that Cairn did not make.
-func (a *Archive) listData(ctx context.Context, cluster uint64) (objects []dataObject, err error) {
-	lists, err := collect(ctx, a, dataFolders(cluster), a.list)
+// ListData lists a cluster's immutable objects, and passes over names that Cairn did not make.
+func (a *Archive) ListData(ctx context.Context, cluster uint64) (objects []DataObject, err error) {
+	lists, err := collect(ctx, a, dataFolders(cluster), a.List)
 	for _, o := range slices.Concat(lists...) {
-		if l, ours := parseName(o.Name); ours {
-			objects = append(objects, dataObject{o, l})
+		if l, ours := objname.Parse(o.Name); ours {
+			objects = append(objects, DataObject{o, l})
 		}
 	}
 	return objects, err
 }
 
-// byEnd indexes chunks by their last position, and passes over zero ones. Of two
-// that end at the same position the later writer's was named, since a leader
-// uploads only what the head lacks.
-func byEnd(chunks []head.Chunk) map[entry.Position]head.Chunk {
-	slices.SortStableFunc(chunks, func(x, y head.Chunk) int { return cmp.Compare(x.Epoch, y.Epoch) })
-	endingAt := make(map[entry.Position]head.Chunk)
-	for _, c := range chunks {
-		if c.After.Index < c.Last.Index {
-			endingAt[c.Last] = c
-		}
-	}
-	return endingAt
-}
-
-// beginsHistory reports whether c is the jump of a recovery, a restore or an import. That is an epoch's only
-// entry, and takes more than one revision. A leader that outgrows its block jumps within its epoch.
-func beginsHistory(c head.Chunk) bool {
-	return c.Last.Index == c.After.Index+1 && c.Last.Epoch > c.After.Epoch && c.Last.Revision > c.After.Revision+1
-}
-
-// dropUnusedJumps removes the chunks that hold only the jump of a recovery which no node has gone on from,
-// and returns the highest of their revisions. seen are positions that nodes are known to have reached.
-//
-// Such a jump has confirmed nothing, yet it outranks all else. And the head before it may have been put
-// back, which nothing notices, so that the cluster has gone on from there.
-func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, seen ...entry.Position) (highest int64) {
-	for end, c := range endingAt {
-		if !beginsHistory(c) {
-			seen = append(seen, end)
-		}
-	}
-	// The other branch may have the jump's own epoch, or a later jump.
-	reaches := func(end entry.Position) bool {
-		return slices.ContainsFunc(seen, func(p entry.Position) bool { return p.Epoch >= end.Epoch && p.Revision >= end.Revision })
-	}
-	for end, c := range endingAt {
-		if beginsHistory(c) && !reaches(end) {
-			highest = max(highest, end.Revision)
-			delete(endingAt, end)
-		}
-	}
-	return highest
-}
-
-// chainTo returns the gapless run of chunks that ends at end, oldest first. It
-// reaches back as far as it can, but no further than the entry after since.
-func chainTo(endingAt map[entry.Position]head.Chunk, end entry.Position, since entry.Index) (chunks []head.Chunk) {
-	for end.Index > since {
-		c, ok := endingAt[end]
-		if !ok {
-			break
-		}
-		chunks, end = append(chunks, c), c.After
-	}
-	slices.Reverse(chunks)
-	return chunks
-}
-
-// passesThrough reports whether a gapless run of chunks holds the entry with that
+// PassesThrough reports whether a gapless run of chunks holds the entry with that
 // index and checksum, or starts just after it. A damaged chunk shows nothing.
-func (a *Archive) passesThrough(ctx context.Context, chunks []head.Chunk, index entry.Index, checksum entry.Checksum) (bool, error) {
+func (a *Archive) PassesThrough(ctx context.Context, chunks []head.Chunk, index entry.Index, checksum entry.Checksum) (bool, error) {
 	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Index >= index })
 	if i == len(chunks) || index < chunks[i].After.Index {
 		return false, nil
@@ -107,15 +54,15 @@ func (a *Archive) passesThrough(ctx context.Context, chunks []head.Chunk, index 
 		}
 	}
 	found := false
-	err := a.visitChunk(ctx, chunks[i], func(r entry.Record) { found = found || r.Index == index && r.Checksum == checksum })
-	if isDamage(err) {
+	err := a.VisitChunk(ctx, chunks[i], func(r entry.Record) { found = found || r.Index == index && r.Checksum == checksum })
+	if IsDamage(err) {
 		return false, nil
 	}
 	return found, err
 }
 
-// visitChunk passes c's records to yield, which must not keep them.
-func (a *Archive) visitChunk(ctx context.Context, c head.Chunk, yield func(entry.Record)) error {
+// VisitChunk passes c's records to yield, which must not keep them.
+func (a *Archive) VisitChunk(ctx context.Context, c head.Chunk, yield func(entry.Record)) error {
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return err
@@ -149,11 +96,83 @@ func (a *Archive) Kinship(ctx context.Context, m head.Manifest, p entry.Position
 	}
 	for _, c := range chunks {
 		if compare(c.Last); k == Unproven && err == nil {
-			err = a.visitChunk(ctx, c, func(r entry.Record) { compare(r.Position) })
+			err = a.VisitChunk(ctx, c, func(r entry.Record) { compare(r.Position) })
 		}
 	}
-	if isDamage(err) || errors.Is(err, ErrGone) {
+	if IsDamage(err) || errors.Is(err, ErrGone) {
 		return Unproven, nil
 	}
 	return k, err
+}
+
+// ChunksBeyond returns, by their ends, the chunks in the bucket to which a gapless run leads from tip.
+func (a *Archive) ChunksBeyond(ctx context.Context, cluster uint64, tip entry.Position) (map[entry.Position]head.Chunk, error) {
+	listed, err := a.List(ctx, objname.Folder(objname.ChunksPrefix, cluster))
+	if err != nil {
+		return nil, err
+	}
+	found, err := collect(ctx, a, slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := objname.Parse(o.Name)
+		return l.First <= tip.Index
+	}), a.identifyChunk)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(found, func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
+	var linked []head.Chunk
+	reached := map[entry.Position]bool{tip: true}
+	for _, c := range found {
+		if reached[c.After] {
+			linked, reached[c.Last] = append(linked, c), true
+		}
+	}
+	endingAt := chain.ByEnd(linked)
+	chain.DropUnusedJumps(endingAt, tip)
+	return endingAt, nil
+}
+
+// FindSnapshots returns the complete ones among a cluster's objects, oldest first, with a guess
+// at each one's Weight. A snapshot's meta is written after its parts, and counts them.
+func (a *Archive) FindSnapshots(ctx context.Context, cluster uint64, objects []DataObject) (snapshots []head.Snapshot, _ error) {
+	for _, o := range objects {
+		if o.Kind != objname.SnapshotsPrefix || !strings.HasSuffix(o.Name, objname.MetaSuffix) {
+			continue
+		}
+		s := head.Snapshot{Cluster: cluster, Epoch: o.Writer, Serial: o.Serial}
+		for _, part := range objects {
+			if part.Parsed == o.Parsed && part.Name != o.Name {
+				s.Parts, s.Weight = s.Parts+1, s.Weight+2*part.Bytes
+			}
+		}
+		switch err := a.describeSnapshot(ctx, o.Name, &s); {
+		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
+			a.opts.Logger.Error("passing over a damaged snapshot", "object", o.Name, "error", err)
+		case err != nil:
+			return nil, err
+		default:
+			snapshots = append(snapshots, s)
+		}
+	}
+	return snapshots, nil
+}
+
+// describeSnapshot fills in what s's meta says of it.
+func (a *Archive) describeSnapshot(ctx context.Context, name string, s *head.Snapshot) error {
+	sections, err := a.readUnnamed(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := decodePartLayouts(sections, s.Parts); err != nil {
+		return err
+	}
+	meta, err := sections[0].unpack(nil)
+	if err != nil {
+		return err
+	}
+	keyless, err := store.Load(meta, nil)
+	if err != nil {
+		return err
+	}
+	s.At, s.Wall = keyless.Position(), keyless.Stamp().Wall
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A reader finds damage only in what it reads, and a quiet cluster reads nothing. So the leader
@@ -46,7 +47,7 @@ type expected struct {
 
 // whole returns all of e's sections.
 func (e expected) whole() extent {
-	if strings.HasPrefix(e.name, chunksPrefix) {
+	if strings.HasPrefix(e.name, objname.ChunksPrefix) {
 		return extent{e.name, 0, e.bytes - trailerBytes}
 	}
 	return extent{e.name, 0, e.bytes}
@@ -67,7 +68,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		}
 	}
 	snapshots, chunks, err := live(ctx, m)
-	if isDamage(err) { // of an index, and the chunks must be checked all the same
+	if IsDamage(err) { // of an index, and the chunks must be checked all the same
 		if m, err = a.withGaps(ctx, h); err == nil {
 			snapshots, chunks, err = live(ctx, m)
 		}
@@ -80,11 +81,11 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		if s == newest && !a.knownHarm().has(s) {
 			if t, err := a.contents(ctx, s); err == nil {
 				copy(layouts[1:], t.parts)
-			} else if !isDamage(err) {
+			} else if !IsDamage(err) {
 				return nil, err
 			}
 		}
-		for i, name := range snapshotObjects(s) {
+		for i, name := range objname.SnapshotObjects(s) {
 			l := layouts[i]
 			all = append(all, expected{snapshotObject(s, name), l.bytes, s == newest, extent{name, l.keysAt, l.bytes - l.keysAt}})
 		}
@@ -93,7 +94,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		if c.Inline != "" {
 			continue
 		}
-		keys := extent{ChunkName(c), 0, c.Bytes - trailerBytes}
+		keys := extent{objname.Chunk(c), 0, c.Bytes - trailerBytes}
 		if hasSummaries(c) {
 			keys.offset, keys.bytes = c.Summary, c.Footer-c.Summary
 		}
@@ -109,21 +110,21 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 // essentialPrefixes returns a few prefixes that cover h's essential objects, and not many more.
 func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
 	if len(h.Snapshots) > 0 {
-		prefixes = append(prefixes, SnapshotName(newestSnapshot(h.Manifest)))
+		prefixes = append(prefixes, objname.Snapshot(newestSnapshot(h.Manifest)))
 	}
-	i := slices.IndexFunc(essential, func(e expected) bool { return strings.HasPrefix(e.name, chunksPrefix) })
+	i := slices.IndexFunc(essential, func(e expected) bool { return strings.HasPrefix(e.name, objname.ChunksPrefix) })
 	if i < 0 {
 		return prefixes
 	}
 	// Names begin with the first entry's index. Less as many digits as their difference has, two numbers are equal or neighbours.
-	oldest, _ := parseName(essential[i].name)
-	newest, _ := parseName(essential[len(essential)-1].name)
-	digits := len(strconv.Itoa(int(newest.first - oldest.first)))
+	oldest, _ := objname.Parse(essential[i].name)
+	newest, _ := objname.Parse(essential[len(essential)-1].name)
+	digits := len(strconv.Itoa(int(newest.First - oldest.First)))
 	if len(essential) > objectsPerRound && digits > 1 { // then ten more requests save a hundred pages
 		digits--
 	}
-	for unit, n := entry.Index(math.Pow10(digits)), oldest.first; n/unit <= newest.first/unit; n += unit {
-		name := fmt.Sprintf("%s%016d", folder(chunksPrefix, h.Cluster), n)
+	for unit, n := entry.Index(math.Pow10(digits)), oldest.First; n/unit <= newest.First/unit; n += unit {
+		name := fmt.Sprintf("%s%016d", objname.Folder(objname.ChunksPrefix, h.Cluster), n)
 		prefixes = append(prefixes, name[:len(name)-digits])
 	}
 	return prefixes
@@ -204,7 +205,7 @@ func (a *Archive) readObjects(ctx context.Context, objects []expected, part func
 	// Each counts four times, which leaves most of the budget for downloads to clients.
 	weigh := func(e expected) int64 { return 4 * part(e).bytes }
 	return pipeline(ctx, a, objects, weigh, func(ctx context.Context, e expected) (struct{}, error) {
-		if _, err := a.fetch(ctx, e.object, part(e).offset, part(e).bytes); !isDamage(err) {
+		if _, err := a.fetch(ctx, e.object, part(e).offset, part(e).bytes); !IsDamage(err) {
 			return struct{}{}, err
 		}
 		return struct{}{}, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A chunk is a section for each block, perhaps some of summaries, two for the footer,
@@ -48,7 +49,7 @@ func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Positi
 		l.Weight += int64(len(r.Bytes()))
 	}
 
-	p.begin(ChunkName(l.Chunk), l.Weight)
+	p.begin(objname.Chunk(l.Chunk), l.Weight)
 	var rawBytes, summaryBytes int
 	for i, r := range records {
 		p.block, summaryBytes = appendRecord(p.block, r), summaryBytes+len(r.Summary())
@@ -219,7 +220,7 @@ func (p Packed) decode(s *Scratch, ownEntries bool) (records []entry.Record, err
 		records, err = s.decodeRecords(ownEntries)
 	}
 	if err != nil {
-		return nil, &DamageError{ChunkName(p.Chunk), err}
+		return nil, &DamageError{objname.Chunk(p.Chunk), err}
 	}
 	return records, nil
 }

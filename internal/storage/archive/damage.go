@@ -13,6 +13,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A DamageError says that an object which the head still names is missing or
@@ -28,18 +30,19 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Err }
 
-func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
+// IsDamage reports whether err is a DamageError.
+func IsDamage(err error) bool { return errors.As(err, new(*DamageError)) }
 
 // damageSet sums up damage.
 type damageSet struct {
-	chunk, index entry.Index  // the last entry that a damaged one covers, or 0
-	chunkName    string       // of the damaged chunk that ends there
-	snapshots    []parsedName // the latest to be reported. It is replaced and never changed
+	chunk, index entry.Index      // the last entry that a damaged one covers, or 0
+	chunkName    string           // of the damaged chunk that ends there
+	snapshots    []objname.Parsed // the latest to be reported. It is replaced and never changed
 }
 
 // has reports whether s is known to be damaged.
 func (h damageSet) has(s head.Snapshot) bool {
-	l, _ := parseName(metaName(s))
+	l, _ := objname.Parse(objname.Meta(s))
 	return slices.Contains(h.snapshots, l)
 }
 
@@ -54,21 +57,21 @@ type damageReports struct {
 // would need the object the keeper takes a fresh snapshot, and if it is an index
 // the keeper rebuilds them. The archive's own readers report by themselves.
 func (a *Archive) ReportDamage(object string) {
-	l, _ := parseName(object)
+	l, _ := objname.Parse(object)
 	a.damage.mu.Lock()
 	defer a.damage.mu.Unlock()
 	switch h := &a.damage.harm; {
-	case strings.HasPrefix(object, chunksPrefix):
-		if l.last > h.chunk {
-			h.chunk, h.chunkName = l.last, object
+	case strings.HasPrefix(object, objname.ChunksPrefix):
+		if l.Last > h.chunk {
+			h.chunk, h.chunkName = l.Last, object
 		}
 		if _, known := a.damage.lostChunks[object]; !known && len(a.damage.lostChunks) < lostChunksMax {
 			a.damage.lostChunks[object] = true
 		}
-	case strings.HasPrefix(object, indexesPrefix):
-		h.index = max(h.index, l.last)
-	case strings.HasPrefix(object, snapshotsPrefix) && !slices.Contains(h.snapshots, l):
-		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []parsedName{l})
+	case strings.HasPrefix(object, objname.IndexesPrefix):
+		h.index = max(h.index, l.Last)
+	case strings.HasPrefix(object, objname.SnapshotsPrefix) && !slices.Contains(h.snapshots, l):
+		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []objname.Parsed{l})
 	}
 }
 
@@ -77,7 +80,7 @@ func (a *Archive) ReportDamage(object string) {
 func (a *Archive) Lacks(m head.Manifest) error {
 	switch newest, found := newestSnapshot(m), a.knownHarm(); {
 	case found.has(newest):
-		return &DamageError{metaName(newest), errors.New("it, or a part of its snapshot, is missing or corrupt, and no new snapshot has replaced it yet")}
+		return &DamageError{objname.Meta(newest), errors.New("it, or a part of its snapshot, is missing or corrupt, and no new snapshot has replaced it yet")}
 	case found.chunk > newest.At.Index:
 		return &DamageError{found.chunkName, errors.New("no snapshot has been taken past it yet")}
 	}
@@ -126,7 +129,7 @@ func (a *Archive) explainMissing(ctx context.Context, o object) error {
 // index is damaged.
 func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
 	chunks, damage := a.chunks(ctx, m, entriesAfter(since))
-	if !isDamage(damage) {
+	if !IsDamage(damage) {
 		return chunks, damage
 	}
 	a.opts.Logger.Error("doing without a damaged index", "error", damage)
@@ -149,12 +152,12 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 	if err != nil {
 		return m, err
 	}
-	chunks, start := chainTo(byEnd(found), m.Index.Last, since), m.Index.Last
+	chunks, start := chain.To(chain.ByEnd(found), m.Index.Last, since), m.Index.Last
 	if len(chunks) > 0 {
 		start = chunks[0].After
 	}
 	if start.Index > since {
-		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", folder(chunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
+		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", objname.Folder(objname.ChunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
 	}
 	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
 	return m, nil
@@ -162,13 +165,13 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 
 // findChunks identifies every chunk in the bucket that ends after since, and within m's indexes.
 func (a *Archive) findChunks(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
-	listed, err := a.list(ctx, folder(chunksPrefix, m.Index.Cluster))
+	listed, err := a.List(ctx, objname.Folder(objname.ChunksPrefix, m.Index.Cluster))
 	if err != nil {
 		return nil, err
 	}
 	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool {
-		l, _ := parseName(o.Name)
-		return l.last <= since || l.last > m.Index.Last.Index
+		l, _ := objname.Parse(o.Name)
+		return l.Last <= since || l.Last > m.Index.Last.Index
 	})
 	return collect(ctx, a, listed, a.identifyChunk)
 }
@@ -186,7 +189,7 @@ func (a *Archive) identifyChunk(ctx context.Context, o bucket.Object) (head.Chun
 // readFooter finds a chunk's footer by its trailer, without help from the head.
 func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (c head.Chunk, keys section, err error) {
 	end := max(objectBytes-trailerBytes, 0)
-	err = a.retry(ctx, func() error {
+	err = a.Retry(ctx, func() error {
 		trailer, err := a.read(ctx, o, end, trailerBytes)
 		if err != nil {
 			return err
@@ -212,8 +215,9 @@ func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (
 	return c, keys, err
 }
 
-func (a *Archive) list(ctx context.Context, prefix string) (listed []bucket.Object, err error) {
-	err = a.retry(ctx, func() error {
+// List is the bucket's, with retries.
+func (a *Archive) List(ctx context.Context, prefix string) (listed []bucket.Object, err error) {
+	err = a.Retry(ctx, func() error {
 		listed, err = a.bucket.List(ctx, prefix)
 		return err
 	})

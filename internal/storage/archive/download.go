@@ -30,7 +30,7 @@ type object struct {
 func (a *Archive) download(ctx context.Context, o object, offset, bytes int64, buffer []byte) (data []byte, sections []section, err error) {
 	// Bytes can also go bad on the way, so corruption gets a second look.
 	for range 2 {
-		err = a.retry(ctx, func() (err error) {
+		err = a.Retry(ctx, func() (err error) {
 			data, err = a.read(bucket.WithBuffer(ctx, buffer), o, offset, bytes)
 			return err
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A large snapshot takes minutes, and its leader may die meanwhile. So that leader first uploads an
@@ -37,12 +38,12 @@ func newOutlineWriter(w *snapshotWriter) *snapshotWriter {
 
 // asDraft returns what the head says of w, once its outline is complete.
 func (w *snapshotWriter) asDraft() *head.Draft {
-	return &head.Draft{Name: SnapshotName(w.Snapshot), Epoch: w.Epoch, Outline: w.outline.Snapshot, PartBytes: w.partBytes}
+	return &head.Draft{Name: objname.Snapshot(w.Snapshot), Epoch: w.Epoch, Outline: w.outline.Snapshot, PartBytes: w.partBytes}
 }
 
 // inDraft reports whether an object is one of the draft's, or of its outline's.
 func inDraft(m head.Manifest, object string) bool {
-	return m.Draft.Outline.Outline && (inSnapshot(m.Draft.Outline, object) || inSnapshot(m.Draft.Snapshot(), object))
+	return m.Draft.Outline.Outline && (objname.InSnapshot(m.Draft.Outline, object) || objname.InSnapshot(m.Draft.Snapshot(), object))
 }
 
 func draftObject(name string) object {
@@ -63,10 +64,10 @@ func (a *Archive) resumeDraft(ctx context.Context, d head.Draft) (*snapshotWrite
 		return nil, err
 	}
 	// Nothing has kept the replaced values on this node's disk, so several parts wait for the bucket together.
-	w := a.writerOf(d.Snapshot(), nil, d.PartBytes, partsInFlight)
+	w := a.writerOf(d.Snapshot(), nil, d.PartBytes, PartsInFlight)
 	w.draft, w.resumed = d.Outline, true
 	if w.meta, err = meta.unpack(nil); err != nil {
-		return nil, a.damaged(metaName(d.Outline), err)
+		return nil, a.damaged(objname.Meta(d.Outline), err)
 	}
 	if err := w.readProgress(ctx); err != nil {
 		return nil, err
@@ -78,14 +79,14 @@ func (a *Archive) resumeDraft(ctx context.Context, d head.Draft) (*snapshotWrite
 }
 
 func (w *snapshotWriter) putProgress(ctx context.Context) error {
-	name := fmt.Sprintf("%s%06d", progressPrefix(w.draft), w.Parts)
+	name := fmt.Sprintf("%s%06d", objname.ProgressPrefix(w.draft), w.Parts)
 	return w.putSections(ctx, name, w.lastKey, w.layouts)
 }
 
 func (w *snapshotWriter) readProgress(ctx context.Context) error {
 	a := w.archive
-	listed, err := a.list(ctx, progressPrefix(w.draft))
-	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool { return !namePattern.MatchString(o.Name) })
+	listed, err := a.List(ctx, objname.ProgressPrefix(w.draft))
+	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool { return !objname.Pattern.MatchString(o.Name) })
 	if err != nil || len(listed) == 0 {
 		return err
 	}
@@ -94,7 +95,7 @@ func (w *snapshotWriter) readProgress(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err = fmt.Sscanf(name, progressPrefix(w.draft)+"%d", &w.Parts); err == nil {
+	if _, err = fmt.Sscanf(name, objname.ProgressPrefix(w.draft)+"%d", &w.Parts); err == nil {
 		_, err = decodePartLayouts(sections, w.Parts)
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // Folding keeps the head small. The chunks that it names move into a new index,
@@ -91,16 +92,16 @@ func (k *Maintainer) lookForRepairs(ctx context.Context) error {
 	if len(unreadable) == 0 {
 		return err
 	}
-	listed, err := a.list(withoutRetries(ctx), folder(chunksPrefix, h.Cluster))
+	listed, err := a.List(withoutRetries(ctx), objname.Folder(objname.ChunksPrefix, h.Cluster))
 	for _, o := range listed {
-		l, _ := parseName(o.Name)
-		if !slices.ContainsFunc(unreadable, func(p entry.Position) bool { return p.Index == l.last && p.Checksum == l.checksum }) {
+		l, _ := objname.Parse(o.Name)
+		if !slices.ContainsFunc(unreadable, func(p entry.Position) bool { return p.Index == l.Last && p.Checksum == l.Checksum }) {
 			continue
 		}
 		if c, err := a.identifyChunk(withoutRetries(ctx), o); err != nil {
 			return err
-		} else if c.Last.Index == l.last {
-			a.withDamage(func(h *damageSet) { h.index = max(h.index, l.last) })
+		} else if c.Last.Index == l.Last {
+			a.withDamage(func(h *damageSet) { h.index = max(h.index, l.Last) })
 			k.rebuildAt = time.Time{} // repairInterval is pause enough
 		}
 	}
@@ -158,7 +159,7 @@ func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.E
 
 	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
 	x := head.Index{Cluster: last.Cluster, Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
-	name := IndexName(x)
+	name := objname.Index(x)
 	data := appendSection(nil, name, appendIndexTable(nil, t))
 	x.Keys = int64(len(data))
 	data = appendSection(data, name, keys)
@@ -207,7 +208,7 @@ func (a *Archive) merge(ctx context.Context, sources []source) (chunks []layout,
 	}
 	err = pipeline(ctx, a, sources, nil, func(ctx context.Context, s source) (contents, error) {
 		t, err := a.table(ctx, s)
-		if !s.isIndex() && isDamage(err) {
+		if !s.isIndex() && IsDamage(err) {
 			// Waiting for this chunk would let the head grow without bound.
 			a.opts.Logger.Error("indexing a chunk as unreadable", "error", err)
 			return contents{chunks: []layout{{Chunk: s.chunk.Uploaded()}}}, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // formatSamples is how many data objects are tried for a sound section, which tells their format.
@@ -22,19 +23,19 @@ func (a *Archive) CheckFormat(ctx context.Context, cluster uint64, marks ...head
 	if readable, err := a.checkEnvelopes(ctx, cluster); readable || err != nil {
 		return err
 	}
-	objects, err := a.listData(ctx, cluster)
+	objects, err := a.ListData(ctx, cluster)
 	if err != nil || onlyBootstrapObjects(objects) { // of which no head is rebuilt
 		return err
 	}
-	slices.SortFunc(objects, func(x, y dataObject) int {
-		return cmp.Or(cmp.Compare(y.writer, x.writer), cmp.Compare(x.Bytes, y.Bytes), cmp.Compare(x.Name, y.Name))
+	slices.SortFunc(objects, func(x, y DataObject) int {
+		return cmp.Or(cmp.Compare(y.Writer, x.Writer), cmp.Compare(x.Bytes, y.Bytes), cmp.Compare(x.Name, y.Name))
 	})
 	for _, o := range objects[:min(len(objects), formatSamples)] {
 		data, err := a.getWithRetries(ctx, o.Name)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
-		if o.kind == chunksPrefix {
+		if o.Kind == objname.ChunksPrefix {
 			data = data[:max(len(data)-trailerBytes, 0)]
 		}
 		switch _, err := splitSections(o.Name, 0, data); {
@@ -54,12 +55,12 @@ func (a *Archive) CheckFormat(ctx context.Context, cluster uint64, marks ...head
 
 // checkEnvelopes goes by the records and saved logs. One that is readable is enough, since a flipped bit can make another seem to have any format.
 func (a *Archive) checkEnvelopes(ctx context.Context, cluster uint64) (readable bool, other error) {
-	lists, err := collect(ctx, a, []string{folder(nodesPrefix, cluster), folder(logsPrefix, cluster)}, a.list)
+	lists, err := collect(ctx, a, []string{objname.Folder(objname.NodesPrefix, cluster), objname.Folder(objname.LogsPrefix, cluster)}, a.List)
 	if err != nil {
 		return false, err
 	}
 	for _, o := range slices.Concat(lists...) {
-		if !strings.HasPrefix(o.Name, nodesPrefix) && !strings.HasSuffix(o.Name, "/"+savedDescription) {
+		if !strings.HasPrefix(o.Name, objname.NodesPrefix) && !strings.HasSuffix(o.Name, "/"+savedDescription) {
 			continue
 		}
 		data, err := a.getWithRetries(ctx, o.Name)

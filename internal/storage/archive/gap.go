@@ -8,6 +8,8 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // If an index and one of its chunks are both lost, not even the chunk's name is known. Rebuilt indexes
@@ -34,7 +36,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 		known = append(known, s.At)
 	}
 	indexes, err := a.indexes(ctx, m)
-	if err != nil && !isDamage(err) {
+	if err != nil && !IsDamage(err) {
 		return m, err
 	}
 	for _, x := range indexes {
@@ -42,7 +44,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 		switch t, err := a.table(ctx, source{index: x}); {
 		case err == nil: // it knows the names of its own lost chunks
 			found = append(found, slices.DeleteFunc(t.chunkList(), func(c head.Chunk) bool { return c.Epoch == 0 })...)
-		case !isDamage(err):
+		case !IsDamage(err):
 			return m, err
 		}
 	}
@@ -57,9 +59,9 @@ func bridge(m head.Manifest, found []head.Chunk, known []entry.Position, recover
 		})
 	}
 
-	endingAt, end, wall := byEnd(withoutStrays(found, m.Floor.Index)), m.Index.Last, m.Index.Wall
+	endingAt, end, wall := chain.ByEnd(withoutStrays(found, m.Floor.Index)), m.Index.Last, m.Index.Wall
 	for end.Index > m.Floor.Index {
-		run := chainTo(endingAt, end, m.Floor.Index)
+		run := chain.To(endingAt, end, m.Floor.Index)
 		if len(run) == 0 {
 			known = append(known, end)
 			start := entry.Origin
@@ -95,12 +97,12 @@ func withoutStrays(chunks []head.Chunk, floor entry.Index) (kept []head.Chunk) {
 }
 
 // gapsAmong returns the labels of the gaps among the named objects.
-func gapsAmong(named map[string]int64) (gaps []parsedName) {
+func gapsAmong(named map[string]int64) (gaps []objname.Parsed) {
 	for name, bytes := range named {
 		if bytes != 1+trailerBytes {
 			continue
 		}
-		if l, _ := parseName(name); l.kind == chunksPrefix && l.writer == 0 {
+		if l, _ := objname.Parse(name); l.Kind == objname.ChunksPrefix && l.Writer == 0 {
 			gaps = append(gaps, l)
 		}
 	}
@@ -108,25 +110,25 @@ func gapsAmong(named map[string]int64) (gaps []parsedName) {
 }
 
 // inGap reports whether o is a chunk that must stay, since it may belong in one of the gaps.
-func inGap(o dataObject, gaps []parsedName) bool {
-	return o.kind == chunksPrefix && slices.ContainsFunc(gaps, func(g parsedName) bool { return g.first <= o.last && o.last <= g.last })
+func inGap(o DataObject, gaps []objname.Parsed) bool {
+	return o.Kind == objname.ChunksPrefix && slices.ContainsFunc(gaps, func(g objname.Parsed) bool { return g.First <= o.Last && o.Last <= g.Last })
 }
 
 // mayDisplace reports whether o is a chunk that rebuilt indexes could name in place of a sound one, were
 // another lost. That is an attempt at h's own history which reaches from one of h's chunks into another.
 // It stays until the floor has passed it, since a delete that was sent may land after the rebuild.
-func (a *Archive) mayDisplace(ctx context.Context, o dataObject, h head.Head, chunks []head.Chunk) (bool, error) {
+func (a *Archive) mayDisplace(ctx context.Context, o DataObject, h head.Head, chunks []head.Chunk) (bool, error) {
 	// Once this epoch has flushed, an earlier one's entries past the tip are of another history.
-	if o.kind != chunksPrefix || o.last <= h.Floor.Index || o.last > h.Tip.Index && h.Tip.Epoch == h.Epoch {
+	if o.Kind != objname.ChunksPrefix || o.Last <= h.Floor.Index || o.Last > h.Tip.Index && h.Tip.Epoch == h.Epoch {
 		return false, nil
 	}
 	// Of two that end together a rebuild takes the later writer's.
-	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Index >= o.last })
-	if i < len(chunks) && chunks[i].After.Index < o.first && chunks[i].Epoch >= o.writer {
+	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Index >= o.Last })
+	if i < len(chunks) && chunks[i].After.Index < o.First && chunks[i].Epoch >= o.Writer {
 		return false, nil
 	}
 	c, err := a.identifyChunk(withoutRetries(ctx), o.Object)
-	if err != nil || c.Last.Index != o.last {
+	if err != nil || c.Last.Index != o.Last {
 		return false, err
 	}
 	kinship, err := a.Kinship(ctx, h.Manifest, c.Last)

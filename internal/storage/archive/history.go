@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // The calls in this file read history. They retry failed requests for a few
@@ -123,7 +124,7 @@ func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, erro
 		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
 	}
 	if err != nil {
-		return nil, a.damaged(ChunkName(c), err)
+		return nil, a.damaged(objname.Chunk(c), err)
 	}
 	packed := make([]Packed, len(t.chunks[0].blocks))
 	for i := range packed {

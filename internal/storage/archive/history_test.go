@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"bytes"
@@ -22,49 +22,52 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 func TestAnyRangeOfRevisionsCanBeRead(t *testing.T) {
-	l := busy(t)
-	l.append(entry.Body{JumpTo: l.State().Revision() + 10})
-	l.policy.Retention, l.policy.RestorePeriod = 0, time.Hour
-	l.takeOver()
-	l.run(4, 4)
-	a, m := l.reader(), l.head.Manifest
+	l := Busy(t)
+	l.Append(entry.Body{JumpTo: l.State().Revision() + 10})
+	l.Policy.Retention, l.Policy.RestorePeriod = 0, time.Hour
+	l.TakeOver()
+	l.Run(4, 4)
+	a, m := l.Reader(), l.Latest.Manifest
 	for from := m.FirstRevision(); from <= m.Tip.Revision; from++ {
-		if err := l.readHistory(a, m, from, min(from+l.random.Int64N(20), m.Tip.Revision)); err != nil {
+		if err := l.ReadHistory(a, m, from, min(from+l.Random.Int64N(20), m.Tip.Revision)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, outside := range []int64{m.FirstRevision() - 1, m.Tip.Revision + 1} {
-		if _, err := a.Chunks(l.ctx, m, outside, outside); !errors.Is(err, ErrNotRetained) {
+		if _, err := a.Chunks(l.Ctx, m, outside, outside); !errors.Is(err, ErrNotRetained) {
 			t.Errorf("revision %d: %v", outside, err)
 		}
 	}
 }
 
 func TestReaderOfAnOldHeadIsToldToReadItAgain(t *testing.T) {
-	l := busy(t)
-	old := l.head.Manifest
-	l.run(60, 4)
-	if err := l.readHistory(l.reader(), old, old.FirstRevision(), old.Tip.Revision); !errors.Is(err, ErrGone) || isDamage(err) {
+	l := Busy(t)
+	old := l.Latest.Manifest
+	l.Run(60, 4)
+	if err := l.ReadHistory(l.Reader(), old, old.FirstRevision(), old.Tip.Revision); !errors.Is(err, ErrGone) || IsDamage(err) {
 		t.Fatal(err)
 	}
 }
 
 func TestCacheSavesRequestsAndMayRotOrVanish(t *testing.T) {
-	l := busy(t)
-	l.opts.CacheDir, l.opts.CacheBytes = filepath.Join(t.TempDir(), "cache"), 1<<30
-	a, m := l.reader(), l.head.Manifest
+	l := Busy(t)
+	l.Opts.CacheDir, l.Opts.CacheBytes = filepath.Join(t.TempDir(), "cache"), 1<<30
+	a, m := l.Reader(), l.Latest.Manifest
 	gets := func() int {
-		return l.bucket.count(func() {
-			if err := l.readHistory(a, m, m.FirstRevision(), m.Tip.Revision); err != nil {
+		return l.Bucket.Count(func() {
+			if err := l.ReadHistory(a, m, m.FirstRevision(), m.Tip.Revision); err != nil {
 				t.Fatal(err)
 			}
 		})["get"]
 	}
 	eachFile := func(do func(path string) error) {
-		for _, path := range must(filepath.Glob(filepath.Join(l.opts.CacheDir, "*"))) {
+		for _, path := range Must(filepath.Glob(filepath.Join(l.Opts.CacheDir, "*"))) {
 			if err := do(path); err != nil {
 				t.Fatal(err)
 			}
@@ -81,20 +84,20 @@ func TestCacheSavesRequestsAndMayRotOrVanish(t *testing.T) {
 		}
 	}
 
-	l.opts.CacheBytes = 5 * diskBlockBytes
-	a = l.reader()
+	l.Opts.CacheBytes = 5 * DiskBlockBytes
+	a = l.Reader()
 	gets()
-	if files := len(must(os.ReadDir(l.opts.CacheDir))); files == 0 || files > 5 {
+	if files := len(Must(os.ReadDir(l.Opts.CacheDir))); files == 0 || files > 5 {
 		t.Errorf("the cache holds %d files", files)
 	}
 }
 
 func TestCachedChunkServesItsBlocks(t *testing.T) {
-	l := busy(t)
-	l.opts.CacheDir, l.opts.CacheBytes = t.TempDir(), 1<<30
-	a := l.reader()
-	for _, p := range must(a.FetchChunk(l.ctx, l.head.Chunks[0])) {
-		if requests := l.bucket.count(func() { must(a.FetchBlock(l.ctx, p.Block)) }); len(requests) > 0 {
+	l := Busy(t)
+	l.Opts.CacheDir, l.Opts.CacheBytes = t.TempDir(), 1<<30
+	a := l.Reader()
+	for _, p := range Must(a.FetchChunk(l.Ctx, l.Latest.Chunks[0])) {
+		if requests := l.Bucket.Count(func() { Must(a.FetchBlock(l.Ctx, p.Block)) }); len(requests) > 0 {
 			t.Errorf("made %v", requests)
 		}
 	}
@@ -102,16 +105,16 @@ func TestCachedChunkServesItsBlocks(t *testing.T) {
 
 func TestConcurrentReadersShareADownloadThatOutlivesItsStarter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := busy(t)
-		a, gate := l.reader(), make(chan error)
-		l.bucket.intercept(func(string, string) error { return <-gate })
-		requests := l.bucket.count(func() {
-			first, cancel := context.WithCancel(l.ctx)
+		l := Busy(t)
+		a, gate := l.Reader(), make(chan error)
+		l.Bucket.Intercept(func(string, string) error { return <-gate })
+		requests := l.Bucket.Count(func() {
+			first, cancel := context.WithCancel(l.Ctx)
 			var readers sync.WaitGroup
-			readers.Go(func() { _, _ = a.FetchChunk(first, l.head.Chunks[0]) })
+			readers.Go(func() { _, _ = a.FetchChunk(first, l.Latest.Chunks[0]) })
 			synctest.Wait()
 			for range 100 {
-				readers.Go(func() { must(a.FetchChunk(l.ctx, l.head.Chunks[0])) })
+				readers.Go(func() { Must(a.FetchChunk(l.Ctx, l.Latest.Chunks[0])) })
 			}
 			synctest.Wait()
 			cancel()
@@ -127,61 +130,61 @@ func TestConcurrentReadersShareADownloadThatOutlivesItsStarter(t *testing.T) {
 }
 
 func TestHeadIsReplacedOnlyFromItsLatestVersion(t *testing.T) {
-	l := newLeader(t, Options{}, Policy{})
-	stale := l.head.ETag
-	l.putHead()
+	l := NewLeader(t, Options{}, Policy{})
+	stale := l.Latest.ETag
+	l.PutHead()
 	for _, over := range []string{"", stale} {
-		if _, err := l.archive.PutHead(l.ctx, l.head.Head, over); !errors.Is(err, bucket.ErrConditionFailed) {
+		if _, err := l.Archive.PutHead(l.Ctx, l.Latest.Head, over); !errors.Is(err, bucket.ErrConditionFailed) {
 			t.Errorf("over %q: %v", over, err)
 		}
 	}
 }
 
 func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
-	l := newLeader(t, Options{}, Policy{})
-	nodes := []head.Node{{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}, {Member: head.Member{Name: "b"}, Seen: l.head.Mark()}}
+	l := NewLeader(t, Options{}, Policy{})
+	nodes := []head.Node{{Member: head.Member{Name: "a"}, Seen: l.Latest.Mark()}, {Member: head.Member{Name: "b"}, Seen: l.Latest.Mark()}}
 	for _, n := range nodes {
-		if err := l.archive.PutNode(l.ctx, n); err != nil {
+		if err := l.Archive.PutNode(l.Ctx, n); err != nil {
 			t.Fatal(err)
 		}
 	}
-	l.replace(NodeName(l.head.Cluster, "corrupt"), []byte("{"))
-	l.replace(NodeName(l.head.Cluster, "impostor"), nodes[0].Encode())
-	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err != nil || !slices.Equal(got, nodes) {
+	l.Replace(objname.Node(l.Latest.Cluster, "corrupt"), []byte("{"))
+	l.Replace(objname.Node(l.Latest.Cluster, "impostor"), nodes[0].Encode())
+	if got, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err != nil || !slices.Equal(got, nodes) {
 		t.Fatal(got, err)
 	}
-	l.bucket.intercept(func(string, string) error { return errFlaky })
-	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err == nil {
+	l.Bucket.Intercept(func(string, string) error { return ErrFlaky })
+	if _, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err == nil {
 		t.Fatal("an outage passed for an empty directory")
 	}
 }
 
 func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 	var log strings.Builder
-	l := newLeader(t, Options{Parallelism: 1, Logger: slog.New(slog.NewTextHandler(&log, nil))}, Policy{})
+	l := NewLeader(t, Options{Parallelism: 1, Logger: slog.New(slog.NewTextHandler(&log, nil))}, Policy{})
 	put := func(name string) string {
-		if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: name}, Seen: l.head.Mark()}); err != nil {
+		if err := l.Archive.PutNode(l.Ctx, head.Node{Member: head.Member{Name: name}, Seen: l.Latest.Mark()}); err != nil {
 			t.Fatal(err)
 		}
-		return NodeName(l.head.Cluster, name)
+		return objname.Node(l.Latest.Cluster, name)
 	}
 	archived := put("archived")
-	l.now = l.now.Add(24 * time.Hour)
+	l.Now = l.Now.Add(24 * time.Hour)
 	flipped := put("flipped")
-	data, _, _ := l.bucket.Get(l.ctx, flipped)
-	l.replace(flipped, bytes.Replace(data, []byte(`"format":`), []byte(`"format":1`), 1))
+	data, _, _ := l.Bucket.Get(l.Ctx, flipped)
+	l.Replace(flipped, bytes.Replace(data, []byte(`"format":`), []byte(`"format":1`), 1))
 	const sound = 1000
 	for i := range sound {
 		put(fmt.Sprint("n", i))
 	}
 	requests := 0
-	l.bucket.intercept(func(_, name string) error {
+	l.Bucket.Intercept(func(_, name string) error {
 		if requests++; name == archived || requests%100 == 0 {
-			return errFlaky
+			return ErrFlaky
 		}
 		return nil
 	})
-	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err != nil || len(got) != sound {
+	if got, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err != nil || len(got) != sound {
 		t.Fatal(len(got), err)
 	}
 	if said := log.String(); !strings.Contains(said, archived) || !strings.Contains(said, flipped) {
@@ -190,13 +193,13 @@ func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 
 	// This one may be all that tells of a later head.
 	recent := put("recent")
-	l.bucket.intercept(func(_, name string) error {
+	l.Bucket.Intercept(func(_, name string) error {
 		if name == recent {
-			return errFlaky
+			return ErrFlaky
 		}
 		return nil
 	})
-	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err == nil || !strings.Contains(err.Error(), recent) {
+	if _, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err == nil || !strings.Contains(err.Error(), recent) {
 		t.Errorf("a recent record that cannot be read: %v", err)
 	}
 }
@@ -204,42 +207,42 @@ func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 // Keys with a long common ending take almost no room in the bucket, and all their length in memory.
 func TestKeysThatCompressWellAreBudgetedByTheirLength(t *testing.T) {
 	const keyBytes, chunks, transferBytes = 100_000, 100, 1 << 20
-	l := newLeader(t, Options{TransferBytes: transferBytes}, Policy{IndexChunks: 1, SnapshotBytes: 1 << 30})
+	l := NewLeader(t, Options{TransferBytes: transferBytes}, Policy{IndexChunks: 1, SnapshotBytes: 1 << 30})
 	var revisions []int64
 	for i := range chunks {
-		l.do(store.Put(&pb.PutRequest{Key: append(key(i), make([]byte, keyBytes)...)}))
-		l.flush()
-		revisions = append(revisions, l.head.Tip.Revision)
+		l.Do(store.Put(&pb.PutRequest{Key: append(Key(i), make([]byte, keyBytes)...)}))
+		l.Flush()
+		revisions = append(revisions, l.Latest.Tip.Revision)
 	}
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	must(l.reader().Blocks(l.ctx, l.head.Manifest, revisions))
+	Must(l.Reader().Blocks(l.Ctx, l.Latest.Manifest, revisions))
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > chunks*keyBytes/4 {
 		t.Errorf("finding the blocks took %d bytes", after.TotalAlloc-before.TotalAlloc)
 	}
 
 	// The reader is held up at the first list, and must not unpack all the others meanwhile.
 	synctest.Test(t, func(t *testing.T) {
-		l.bucket.intercept(func(_, name string) error {
-			if name == ChunkName(l.head.Chunks[0]) {
+		l.Bucket.Intercept(func(_, name string) error {
+			if name == objname.Chunk(l.Latest.Chunks[0]) {
 				synctest.Wait()
 				return ErrGone
 			}
 			return nil
 		})
-		defer l.bucket.intercept(nil)
-		requests := l.bucket.count(func() { _ = l.reader().Keys(t.Context(), l.head.Manifest, 2, l.head.Tip.Revision, nil) })
+		defer l.Bucket.Intercept(nil)
+		requests := l.Bucket.Count(func() { _ = l.Reader().Keys(t.Context(), l.Latest.Manifest, 2, l.Latest.Tip.Revision, nil) })
 		if requests["get"]*keyBytes > transferBytes {
 			t.Errorf("%d lists were read at once", requests["get"])
 		}
 	})
 
-	for len(l.head.Chunks) > 0 {
-		l.run(1, 0)
-		if keys := must(l.archive.keys(l.ctx, source{index: l.head.Index})); len(keys) > transferBytes/2 {
+	for len(l.Latest.Chunks) > 0 {
+		l.Run(1, 0)
+		if keys := Must(l.Archive.IndexKeys(l.Ctx, l.Latest.Index)); len(keys) > transferBytes/2 {
 			t.Fatalf("one fold took in %d bytes of keys", len(keys))
 		}
 	}
-	l.wantSound()
+	l.WantSound()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A small chunk can be inline: the head carries its object, byte for byte. It is
@@ -44,7 +45,7 @@ func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data
 func (a *Archive) UploadInline(ctx context.Context, chunks []head.Chunk) error {
 	inline := slices.DeleteFunc(slices.Clone(chunks), func(c head.Chunk) bool { return c.Inline == "" })
 	_, err := collect(ctx, a, inline, func(ctx context.Context, c head.Chunk) (struct{}, error) {
-		return struct{}{}, a.putWithRetries(ctx, ChunkName(c), []byte(c.Inline))
+		return struct{}{}, a.putWithRetries(ctx, objname.Chunk(c), []byte(c.Inline))
 	})
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A filter picks runs of history by where they start and end. If it picks a
@@ -173,13 +174,13 @@ func (a *Archive) keys(ctx context.Context, s source) (keyList, error) {
 }
 
 func chunkObject(c head.Chunk) object {
-	return object{name: ChunkName(c), inline: c.Inline, spilled: c.Epoch == spillEpoch, namedBy: func(_ context.Context, m head.Manifest) bool {
+	return object{name: objname.Chunk(c), inline: c.Inline, spilled: c.Epoch == spillEpoch, namedBy: func(_ context.Context, m head.Manifest) bool {
 		return c.Last.Index > m.Floor.Index || m.Prelude.Spans(c.Last.Index)
 	}}
 }
 
 func (a *Archive) indexObject(x head.Index) object {
-	return object{name: IndexName(x), namedBy: func(ctx context.Context, m head.Manifest) bool {
+	return object{name: objname.Index(x), namedBy: func(ctx context.Context, m head.Manifest) bool {
 		if m.Index == x {
 			return true
 		}

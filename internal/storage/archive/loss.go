@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file tells a bucket that has lost its newest head from one that is sound or
@@ -38,16 +39,16 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	if err != nil || v.Counter == 0 {
 		return v, err
 	}
-	e, err := a.gatherEvidence(ctx, v.Cluster)
+	e, err := a.GatherEvidence(ctx, v.Cluster)
 	if err != nil {
 		return head.Version{}, err
 	}
 	if v, err = a.CurrentHead(ctx); err != nil {
 		return v, err
 	}
-	for _, k := range e.marks() {
+	for _, k := range e.Marks() {
 		if err := k.Check(&v.Head); err != nil {
-			return v, fmt.Errorf("%w, according to %s", err, k.object)
+			return v, fmt.Errorf("%w, according to %s", err, k.Object)
 		}
 	}
 	if err := a.checkIndexesEnd(ctx, e.indexes, v.Tip); err != nil {
@@ -117,55 +118,60 @@ func (a *Archive) CheckLineage(ctx context.Context, h *head.Head, marks ...head.
 	return nil
 }
 
-// evidence is what takes few requests to read, however long the history is.
-type evidence struct {
-	records []head.Node
-	logs    []head.SavedLog
+// Evidence is what takes few requests to read, however long the history is.
+type Evidence struct {
+	Records []head.Node
+	Logs    []head.SavedLog
 	indexes []bucket.Object
 }
 
-func (a *Archive) gatherEvidence(ctx context.Context, cluster uint64) (e evidence, err error) {
+// GatherEvidence reads what the bucket shows of how far a cluster has come, apart from its head.
+func (a *Archive) GatherEvidence(ctx context.Context, cluster uint64) (e Evidence, err error) {
 	_, err = collect(ctx, a, []func() error{
-		func() (err error) { e.records, err = a.CurrentNodes(ctx, cluster); return err },
-		func() (err error) { e.logs, err = a.SavedLogs(ctx, cluster); return err },
-		func() (err error) { e.indexes, err = a.list(ctx, folder(indexesPrefix, cluster)); return err },
+		func() (err error) { e.Records, err = a.CurrentNodes(ctx, cluster); return err },
+		func() (err error) { e.Logs, err = a.SavedLogs(ctx, cluster); return err },
+		func() (err error) {
+			e.indexes, err = a.List(ctx, objname.Folder(objname.IndexesPrefix, cluster))
+			return err
+		},
 	}, func(_ context.Context, read func() error) (any, error) { return nil, read() })
 	return e, err
 }
 
-// A storedMark is a mark, and the object that holds it.
-type storedMark struct {
+// A StoredMark is a mark, and the object that holds it.
+type StoredMark struct {
 	head.Mark
-	object string
+	Object string
 }
 
-func (e *evidence) marks() (marks []storedMark) {
-	for _, n := range e.records {
-		marks = append(marks, storedMark{n.Seen, NodeName(n.Seen.Cluster, n.Name)})
+// Marks returns those of the records and the logs.
+func (e *Evidence) Marks() (marks []StoredMark) {
+	for _, n := range e.Records {
+		marks = append(marks, StoredMark{n.Seen, objname.Node(n.Seen.Cluster, n.Name)})
 	}
-	for _, l := range e.logs {
-		marks = append(marks, storedMark{l.Seen, savedLogName(l)})
+	for _, l := range e.Logs {
+		marks = append(marks, StoredMark{l.Seen, SavedLogName(l)})
 	}
 	return marks
 }
 
 // nodesHoldData reports whether some node may have writes that no object has. A
 // small cluster without voters keeps them all inside its head until it stops.
-func (e *evidence) nodesHoldData() bool {
-	return len(e.logs) > 0 || slices.ContainsFunc(e.records, func(n head.Node) bool { return !n.Left })
+func (e *Evidence) nodesHoldData() bool {
+	return len(e.Logs) > 0 || slices.ContainsFunc(e.Records, func(n head.Node) bool { return !n.Left })
 }
 
 // Clusters returns the ids of those that have any object in the bucket, in order.
 func (a *Archive) Clusters(ctx context.Context) (clusters []uint64, err error) {
-	lists, err := collect(ctx, a, []string{nodesPrefix, logsPrefix, chunksPrefix, indexesPrefix, snapshotsPrefix}, a.list)
+	lists, err := collect(ctx, a, []string{objname.NodesPrefix, objname.LogsPrefix, objname.ChunksPrefix, objname.IndexesPrefix, objname.SnapshotsPrefix}, a.List)
 	if err != nil {
 		return nil, err
 	}
 	var unknown string
 	for _, o := range slices.Concat(lists...) {
-		if cluster, ok := clusterOf(o.Name); ok {
+		if cluster, ok := objname.ClusterOf(o.Name); ok {
 			clusters = append(clusters, cluster)
-		} else if rangePattern.MatchString(o.Name) { // any other name is a stranger's, and is left alone
+		} else if objname.RangePattern.MatchString(o.Name) { // any other name is a stranger's, and is left alone
 			unknown = o.Name
 		}
 	}
@@ -189,19 +195,19 @@ func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Ve
 	}
 	var loss error
 	for _, cluster := range clusters {
-		e, err := a.gatherEvidence(ctx, cluster)
+		e, err := a.GatherEvidence(ctx, cluster)
 		if err != nil {
 			return head.Version{}, err
 		}
-		objects, err := a.listData(ctx, cluster)
+		objects, err := a.ListData(ctx, cluster)
 		switch {
 		case err != nil:
 			return head.Version{}, err
 		case len(objects) == 0 && !e.nodesHoldData():
-		case e.neverRan(objects):
+		case e.NeverRan(objects):
 			loss = cmp.Or(loss, ErrUnfinished)
 		default:
-			loss = fmt.Errorf("%w, yet cluster %x has lived here: there are %d data objects and %d nodes' records", head.Missing, cluster, len(objects), len(e.records))
+			loss = fmt.Errorf("%w, yet cluster %x has lived here: there are %d data objects and %d nodes' records", head.Missing, cluster, len(objects), len(e.Records))
 		}
 	}
 	// The objects may be those of a cluster that was founded a moment ago.
@@ -219,21 +225,21 @@ func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Ve
 // ErrUnfinished is the head.Loss of a prefix in which no node has left any trace.
 var ErrUnfinished = fmt.Errorf("%w, and the objects are those of a `cairn import` or `cairn restore`: if that was interrupted, run it again", head.Missing)
 
-// neverRan reports whether a cluster has left nothing but what Found writes.
-func (e *evidence) neverRan(objects []dataObject) bool {
-	return len(e.records) == 0 && len(e.logs) == 0 && onlyBootstrapObjects(objects)
+// NeverRan reports whether a cluster has left nothing but what Found writes.
+func (e *Evidence) NeverRan(objects []DataObject) bool {
+	return len(e.Records) == 0 && len(e.Logs) == 0 && onlyBootstrapObjects(objects)
 }
 
 // onlyBootstrapObjects reports whether the objects are all such as Found writes: a snapshot
 // with serial 0, which no keeper uses, and a chunk of the one entry after it.
-func onlyBootstrapObjects(objects []dataObject) bool {
-	return !slices.ContainsFunc(objects, func(o dataObject) bool {
-		switch o.kind {
-		case snapshotsPrefix:
-			return o.serial != 0
-		case chunksPrefix:
-			return o.first != o.last || o.first > 1 && !slices.ContainsFunc(objects, func(s dataObject) bool {
-				return s.kind == snapshotsPrefix && s.writer == o.writer && s.last+1 == o.first
+func onlyBootstrapObjects(objects []DataObject) bool {
+	return !slices.ContainsFunc(objects, func(o DataObject) bool {
+		switch o.Kind {
+		case objname.SnapshotsPrefix:
+			return o.Serial != 0
+		case objname.ChunksPrefix:
+			return o.First != o.Last || o.First > 1 && !slices.ContainsFunc(objects, func(s DataObject) bool {
+				return s.Kind == objname.SnapshotsPrefix && s.Writer == o.Writer && s.Last+1 == o.First
 			})
 		}
 		return true
@@ -244,8 +250,8 @@ func onlyBootstrapObjects(objects []dataObject) bool {
 // lists only chunks that a head has named, so this needs no node to remember anything.
 func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, tip entry.Position) error {
 	for _, o := range indexes {
-		l, ours := parseName(o.Name)
-		if !ours || l.first > tip.Index+1 || l.last <= tip.Index {
+		l, ours := objname.Parse(o.Name)
+		if !ours || l.First > tip.Index+1 || l.Last <= tip.Index {
 			continue
 		}
 		t, err := a.readIndexTable(ctx, o.Name)
@@ -253,7 +259,7 @@ func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, 
 		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
 		case err != nil:
 			return err
-		case l.writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
+		case l.Writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
 		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
 			return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d",
 				head.RolledBack, tip.Revision, o.Name, t.chunks[len(t.chunks)-1].Last.Revision)
@@ -285,7 +291,7 @@ func (a *Archive) readUnnamed(ctx context.Context, name string) ([]section, erro
 }
 
 func (a *Archive) getWithRetries(ctx context.Context, name string) (data []byte, err error) {
-	err = a.retry(ctx, func() (err error) {
+	err = a.Retry(ctx, func() (err error) {
 		data, _, err = a.bucket.Get(ctx, name)
 		return err
 	})

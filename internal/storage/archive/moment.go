@@ -32,7 +32,7 @@ const (
 // AwaitTime returns once the bucket has every write that was confirmed by that time. A leader
 // shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
 func (a *Archive) AwaitTime(ctx context.Context, at time.Time) error {
-	ctx = withRestoreRetries(ctx)
+	ctx = WithRestoreRetries(ctx)
 	for waited := time.Duration(0); ; waited += restorePause {
 		asked := a.opts.Now()
 		v, loss := a.CheckedHead(ctx)
@@ -82,7 +82,7 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 		from = believed[next-1] + 1
 		c := chunks[from-1]
 		last, bounds.epoch = c.Last.Index, c.Last.Epoch
-		if bounds.before, err = a.lastStamp(ctx, c); err != nil && !isDamage(err) {
+		if bounds.before, err = a.lastStamp(ctx, c); err != nil && !IsDamage(err) {
 			return 0, err
 		}
 	} else if last > 0 && then < m.Snapshots[0].Wall && m.Snapshots[0].Wall <= bounds.future {
@@ -90,14 +90,14 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 	}
 	if next < len(believed) {
 		to = believed[next] + 1
-		if bounds.after, err = a.lastStamp(ctx, chunks[to-1]); err != nil && !isDamage(err) {
+		if bounds.after, err = a.lastStamp(ctx, chunks[to-1]); err != nil && !IsDamage(err) {
 			return 0, err
 		}
 	}
 
 	passed, corrected := false, false
 	for i := from; i < to && !passed; i++ {
-		err := a.visitChunk(ctx, chunks[i], func(r entry.Record) {
+		err := a.VisitChunk(ctx, chunks[i], func(r entry.Record) {
 			if passed || r.Index <= last {
 				return
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file is for those who keep whole objects elsewhere, where no head names them.
@@ -21,24 +22,24 @@ type Listed struct {
 
 // ListedChunk returns c as a listing would show it.
 func ListedChunk(c head.Chunk) Listed {
-	return Listed{bucket.Object{Name: ChunkName(c), Bytes: c.Bytes}, c.After.Index, c.Last.Index}
+	return Listed{bucket.Object{Name: objname.Chunk(c), Bytes: c.Bytes}, c.After.Index, c.Last.Index}
 }
 
 // ListChunks returns all of a cluster's, in the order of their names.
 func (a *Archive) ListChunks(ctx context.Context, cluster uint64) ([]Listed, error) {
-	return a.listRanges(ctx, folder(chunksPrefix, cluster))
+	return a.listRanges(ctx, objname.Folder(objname.ChunksPrefix, cluster))
 }
 
 // ListSnapshots returns the objects of all of a cluster's snapshots, finished or not.
 func (a *Archive) ListSnapshots(ctx context.Context, cluster uint64) ([]Listed, error) {
-	return a.listRanges(ctx, folder(snapshotsPrefix, cluster))
+	return a.listRanges(ctx, objname.Folder(objname.SnapshotsPrefix, cluster))
 }
 
 func (a *Archive) listRanges(ctx context.Context, prefix string) (all []Listed, _ error) {
-	objects, err := a.list(ctx, prefix)
+	objects, err := a.List(ctx, prefix)
 	for _, o := range objects {
-		if name, ours := parseName(o.Name); ours && 0 < name.first && name.first <= name.last {
-			all = append(all, Listed{o, name.first - 1, name.last})
+		if name, ours := objname.Parse(o.Name); ours && 0 < name.First && name.First <= name.Last {
+			all = append(all, Listed{o, name.First - 1, name.Last})
 		}
 	}
 	return all, err
@@ -60,17 +61,6 @@ func (a *Archive) Outlasts(ctx context.Context, m head.Manifest, at time.Time) (
 	return last < m.Tip.Index, err
 }
 
-// RevisionsGivenOut returns the end of the last block of revisions that this cluster knows of, or 0.
-func (a *Archive) RevisionsGivenOut(ctx context.Context) (int64, error) {
-	l, _, err := a.readLedger(ctx, a.bucket)
-	return l.Next, err
-}
-
-// Retry calls attempt, which makes a request of a bucket, until it succeeds, fails for good, or has failed for a few seconds.
-func (a *Archive) Retry(ctx context.Context, attempt func() error) error {
-	return a.retry(ctx, attempt)
-}
-
 // A Sink stores an object whose every byte has been checked. It is called from many goroutines.
 type Sink func(ctx context.Context, name string, data []byte) error
 
@@ -81,11 +71,11 @@ func (a *Archive) CopyChunks(ctx context.Context, chunks []head.Chunk, sink Sink
 		if err == nil {
 			_, err = a.packedBlocks(c, sections)
 		}
-		if isDamage(err) {
+		if IsDamage(err) {
 			return func() { done(c, err) }, nil
 		}
 		if err == nil {
-			err = sink(ctx, ChunkName(c), binary.LittleEndian.AppendUint64(data, uint64(c.Footer)))
+			err = sink(ctx, objname.Chunk(c), binary.LittleEndian.AppendUint64(data, uint64(c.Footer)))
 		}
 		return func() { done(c, nil) }, err
 	}, func(report func()) error {
@@ -100,13 +90,13 @@ func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, had []bucke
 	if err != nil {
 		return err
 	}
-	parts := slices.DeleteFunc(append(partsOf(s, contents), part{name: metaName(s)}), func(p part) bool {
+	parts := slices.DeleteFunc(append(partsOf(s, contents), part{name: objname.Meta(s)}), func(p part) bool {
 		return slices.ContainsFunc(had, func(o bucket.Object) bool { return o.Name == p.name })
 	})
 	progress := a.newProgress("copying a snapshot", len(parts))
 	return pipeline(ctx, a, parts, func(p part) int64 { return p.bytes }, func(ctx context.Context, p part) (struct{}, error) {
 		data, sections, err := a.download(ctx, snapshotObject(s, p.name), 0, p.bytes, nil)
-		if err == nil && p.name == metaName(s) { // its size is not known, so it may have been cut between sections
+		if err == nil && p.name == objname.Meta(s) { // its size is not known, so it may have been cut between sections
 			if _, err = decodePartLayouts(sections, s.Parts); err != nil {
 				err = a.damaged(p.name, err)
 			}

@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"context"
@@ -8,6 +8,9 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A noisyPath changes one bit of so many answers.
@@ -27,14 +30,14 @@ func (p *noisyPath) Get(ctx context.Context, name string) ([]byte, string, error
 }
 
 func TestAHeadIsNotDamagedBecauseOneReadOfItWas(t *testing.T) {
-	l := newLeader(t, small, Policy{})
-	for at := range l.contents(headName) {
-		if v, err := New(&noisyPath{l.bucket, 1, at}, l.opts).CurrentHead(l.ctx); err != nil || v.Counter != l.head.Counter {
+	l := NewLeader(t, Small, Policy{})
+	for at := range l.Contents(objname.Head) {
+		if v, err := New(&noisyPath{l.Bucket, 1, at}, l.Opts).CurrentHead(l.Ctx); err != nil || v.Counter != l.Latest.Counter {
 			t.Errorf("with byte %d changed, got head %d: %v", at, v.Counter, err)
 		}
 	}
-	l.flipByte(headName, 20)
-	if _, err := l.reader().CurrentHead(l.ctx); !errors.Is(err, head.Damaged) {
+	l.FlipByte(objname.Head, 20)
+	if _, err := l.Reader().CurrentHead(l.Ctx); !errors.Is(err, head.Damaged) {
 		t.Errorf("of one that is damaged: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A watch may start at the compaction revision, so the floor as a rule stays before it. But while no key
@@ -70,7 +71,7 @@ func (a *Archive) wholePrelude(ctx context.Context, p head.Prelude) (head.Manife
 	if m.Floor.Index > 0 {
 		m.Snapshots = []head.Snapshot{p.Snapshot}
 	}
-	name := "before " + ChunkName(p.Chunk)
+	name := "before " + objname.Chunk(p.Chunk)
 	if t, ok := a.tables.get(name); ok {
 		m.Chunks = t.chunkList()
 		return m, nil
@@ -78,7 +79,7 @@ func (a *Archive) wholePrelude(ctx context.Context, p head.Prelude) (head.Manife
 	whole := m
 	whole.Index = head.Index{Cluster: p.Chunk.Cluster, Last: p.Chunk.After}
 	whole, err := a.withoutIndexes(ctx, whole, m.Floor.Index)
-	if isDamage(err) {
+	if IsDamage(err) {
 		switch v, readErr := a.CurrentHead(ctx); {
 		case readErr != nil:
 			err = readErr
@@ -101,7 +102,7 @@ func (a *Archive) wholePrelude(ctx context.Context, p head.Prelude) (head.Manife
 func (a *Archive) Live(ctx context.Context, m head.Manifest) (snapshots []head.Snapshot, chunks []head.Chunk, err error) {
 	var prelude head.Manifest
 	if m.Prelude.Exists() {
-		if prelude, err = a.wholePrelude(ctx, m.Prelude); err != nil && !isDamage(err) {
+		if prelude, err = a.wholePrelude(ctx, m.Prelude); err != nil && !IsDamage(err) {
 			return nil, nil, err
 		}
 	}
@@ -126,27 +127,4 @@ func (s *search) inPrelude(ctx context.Context, p head.Prelude) error {
 		return err
 	}
 	return s.inChunks(ctx, m, wants)
-}
-
-// checkPrelude verifies the head's prelude as the history that it once was.
-func (v *verifier) checkPrelude(ctx context.Context) error {
-	if !v.report.Head.Prelude.Exists() {
-		return nil
-	}
-	m, err := v.wholePrelude(ctx, v.report.Head.Prelude)
-	if isDamage(err) { // a chunk is lost, and the rest must be checked all the same
-		last := v.report.Head.Prelude.Chunk
-		m.Index = head.Index{Cluster: last.Cluster, Last: last.After}
-		var found []head.Chunk
-		found, err = v.findChunks(ctx, m, m.Floor.Index)
-		m = bridge(m, found, nil, v.report.Head.Recovered)
-	}
-	if err != nil {
-		return v.note(err, nil)
-	}
-	whole := v.report.Head.Manifest
-	v.report.Head.Manifest, v.snapshots, v.state = m, m.Snapshots, nil
-	err = v.checkHistory(ctx, m.Chunks)
-	v.report.Head.Manifest = whole
-	return err
 }

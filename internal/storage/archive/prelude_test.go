@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"errors"
@@ -13,31 +13,36 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 )
 
 var resting = Policy{IndexChunks: 4, SnapshotChunks: 10, Retention: 20 * time.Second}
 
 // rest lets that many seconds pass, each with an entry that changes no key.
-func (l *leader) rest(seconds int) {
-	l.t.Helper()
+func rest(l *Leader, seconds int) {
+	l.T.Helper()
 	for range seconds {
-		l.append(entry.Body{})
-		l.run(1, 0)
+		l.Append(entry.Body{})
+		l.Run(1, 0)
 	}
 }
 
 // rested returns a leader with a prelude, whose revision deleted values of every age, and omits them all.
-func rested(t *testing.T, puts int) (l *leader, deleted []*entry.KeyValue) {
-	l = newLeader(t, small, resting)
-	l.omit = true
+func rested(t *testing.T, puts int) (l *Leader, deleted []*entry.KeyValue) {
+	l = NewLeader(t, Small, resting)
+	l.Omit = true
 	for i := range puts {
-		l.put(fmt.Sprint("doomed", i), 1000)
-		l.run(1, 1)
+		l.Put(fmt.Sprint("doomed", i), 1000)
+		l.Run(1, 1)
 	}
-	l.do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("doomed"), RangeEnd: []byte("e")}))
-	deleted = slices.Clone(l.records[len(l.records)-1].Previous)
-	if l.rest(80); !l.head.Prelude.Exists() || len(deleted) != puts {
-		t.Fatalf("%d were deleted, and the head is %+v", len(deleted), l.head.Manifest)
+	l.Do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("doomed"), RangeEnd: []byte("e")}))
+	deleted = slices.Clone(l.Records[len(l.Records)-1].Previous)
+	if rest(l, 80); !l.Latest.Prelude.Exists() || len(deleted) != puts {
+		t.Fatalf("%d were deleted, and the head is %+v", len(deleted), l.Latest.Manifest)
 	}
 	return l, deleted
 }
@@ -47,51 +52,51 @@ func TestTheCompactionRevisionAndWhatItReplacedOutlastAnyRest(t *testing.T) {
 		l, deleted := rested(t, puts)
 		check := func() {
 			t.Helper()
-			l.wantReadable()
-			l.wantRestorable(nil)
-			l.wantSound()
-			if _, err := l.readValues(l.reader(), l.head.Manifest, deleted); err != nil {
+			l.WantReadable()
+			l.WantRestorable(nil)
+			l.WantSound()
+			if _, err := l.ReadValues(l.Reader(), l.Latest.Manifest, deleted); err != nil {
 				t.Fatal(err)
 			}
 		}
 		for range 4 {
 			check()
-			l.takeOver()
-			if l.rest(100); len(l.names("")) > 150 {
-				t.Fatalf("the bucket holds %d objects", len(l.names("")))
+			l.TakeOver()
+			if rest(l, 100); len(l.Names("")) > 150 {
+				t.Fatalf("the bucket holds %d objects", len(l.Names("")))
 			}
 		}
-		l.run(5, 3)
+		l.Run(5, 3)
 		check()
-		old := l.head.Manifest
-		if l.run(60, 3); l.head.Prelude.Exists() || l.contents(ChunkName(old.Prelude.Chunk)) != nil {
-			t.Fatalf("compaction has passed %+v", l.head.Prelude)
+		old := l.Latest.Manifest
+		if l.Run(60, 3); l.Latest.Prelude.Exists() || l.Contents(objname.Chunk(old.Prelude.Chunk)) != nil {
+			t.Fatalf("compaction has passed %+v", l.Latest.Prelude)
 		}
-		if _, err := l.readValues(l.reader(), head.Manifest{Prelude: old.Prelude}, deleted[puts-1:]); !errors.Is(err, ErrGone) {
+		if _, err := l.ReadValues(l.Reader(), head.Manifest{Prelude: old.Prelude}, deleted[puts-1:]); !errors.Is(err, ErrGone) {
 			t.Errorf("by an old head: %v", err)
 		}
 	}
 }
 
 func TestTheBucketOfAClusterThatNeverHadAKeyLevelsOff(t *testing.T) {
-	l := newLeader(t, small, resting)
-	if l.rest(400); len(l.names("")) > 100 {
-		t.Fatalf("the bucket holds %d objects", len(l.names("")))
+	l := NewLeader(t, Small, resting)
+	if rest(l, 400); len(l.Names("")) > 100 {
+		t.Fatalf("the bucket holds %d objects", len(l.Names("")))
 	}
-	l.run(3, 3)
-	l.wantReadable()
-	l.wantSound()
+	l.Run(3, 3)
+	l.WantReadable()
+	l.WantSound()
 }
 
 func TestARestIsRestorableForTheRetentionAndTheRestorePeriod(t *testing.T) {
 	for _, period := range []time.Duration{0, time.Minute} {
 		policy := resting
 		policy.RestorePeriod = period
-		l := newLeader(t, small, policy)
-		l.run(5, 4)
+		l := NewLeader(t, Small, policy)
+		l.Run(5, 4)
 		for range 200 {
-			if l.rest(1); l.head.Floor.Index > 0 && l.now.Sub(time.UnixMilli(l.head.Snapshots[0].Wall)) < max(period, policy.Retention) {
-				t.Fatalf("at %v the floor is %+v", l.now, l.head.Snapshots[0])
+			if rest(l, 1); l.Latest.Floor.Index > 0 && l.Now.Sub(time.UnixMilli(l.Latest.Snapshots[0].Wall)) < max(period, policy.Retention) {
+				t.Fatalf("at %v the floor is %+v", l.Now, l.Latest.Snapshots[0])
 			}
 		}
 	}
@@ -99,41 +104,41 @@ func TestARestIsRestorableForTheRetentionAndTheRestorePeriod(t *testing.T) {
 
 func TestDamageToAPreludeIsNamedAndCostsNoOtherObject(t *testing.T) {
 	l, deleted := rested(t, 45)
-	chunks := must(l.reader().wholePrelude(l.ctx, l.head.Prelude)).Chunks
-	lost := ChunkName(chunks[len(chunks)-2])
-	data := l.contents(lost)
-	l.replace(lost, nil)
-	l.takeOver()
-	floor := l.head.Floor
-	if l.rest(60); l.head.Floor == floor {
+	chunks := Must(l.Reader().WholePrelude(l.Ctx, l.Latest.Prelude)).Chunks
+	lost := objname.Chunk(chunks[len(chunks)-2])
+	data := l.Contents(lost)
+	l.Replace(lost, nil)
+	l.TakeOver()
+	floor := l.Latest.Floor
+	if rest(l, 60); l.Latest.Floor == floor {
 		t.Error("the floor has stayed")
 	}
-	if _, err := l.readValues(l.reader(), l.head.Manifest, deleted); !isDamage(err) || len(must(l.reader().Verify(l.ctx)).Damaged) != 1 {
+	if _, err := l.ReadValues(l.Reader(), l.Latest.Manifest, deleted); !IsDamage(err) || len(Must(verify.Archive(l.Ctx, l.Reader())).Damaged) != 1 {
 		t.Errorf("with a chunk lost: %v", err)
 	}
-	l.replace(lost, data)
-	must(l.readValues(l.reader(), l.head.Manifest, deleted))
-	l.wantSound()
+	l.Replace(lost, data)
+	Must(l.ReadValues(l.Reader(), l.Latest.Manifest, deleted))
+	l.WantSound()
 }
 
 func TestAHeadIsRebuiltThoughAPreludeLiesApartFromTheRest(t *testing.T) {
 	l, _ := rested(t, 45)
-	l.replace(headName, nil)
-	remains := must(l.reader().FindSurvivors(l.ctx, l.head.Cluster, head.Version{}))
-	if remains.Last != l.head.Tip || remains.Lost != (Trace{}) || remains.Superseded != (Trace{}) {
-		t.Fatalf("it would keep %v of %v, and warn of %v and %v", remains.Last, l.head.Tip, remains.Lost, remains.Superseded)
+	l.Replace(objname.Head, nil)
+	remains := Must(rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}))
+	if remains.Last != l.Latest.Tip || remains.Lost != (rebuild.Trace{}) || remains.Superseded != (rebuild.Trace{}) {
+		t.Fatalf("it would keep %v of %v, and warn of %v and %v", remains.Last, l.Latest.Tip, remains.Lost, remains.Superseded)
 	}
-	must(l.reader().Rebuild(l.ctx, remains, l.head.Head))
-	l.wantSound()
+	Must(rebuild.Head(l.Ctx, l.Reader(), remains, l.Latest.Head))
+	l.WantSound()
 }
 
 func TestAPreludeWaitsUntilItsInlineChunksAreObjects(t *testing.T) {
-	l := newLeader(t, small, Policy{})
-	for _, l.inline = range []bool{true, false} {
-		l.put("key", 10)
-		l.flush()
+	l := NewLeader(t, Small, Policy{})
+	for _, l.Inline = range []bool{true, false} {
+		l.Put("key", 10)
+		l.Flush()
 	}
-	if _, possible, err := l.archive.preludeFor(l.ctx, l.head.Manifest, head.Snapshot{At: l.head.Tip}); possible || err != nil {
+	if _, possible, err := l.Archive.PreludeFor(l.Ctx, l.Latest.Manifest, head.Snapshot{At: l.Latest.Tip}); possible || err != nil {
 		t.Errorf("possible: %t, %v", possible, err)
 	}
 }
@@ -141,34 +146,34 @@ func TestAPreludeWaitsUntilItsInlineChunksAreObjects(t *testing.T) {
 func TestAPreludeIsWholeThoughSomeOfItsChunksWereInsideTheHead(t *testing.T) {
 	policy := resting
 	policy.IndexChunks = 100 // so that the floor could rise before a fold
-	l := newLeader(t, small, policy)
-	for _, l.inline = range []bool{true, false} {
-		l.put("key", 10)
-		l.flush()
+	l := NewLeader(t, Small, policy)
+	for _, l.Inline = range []bool{true, false} {
+		l.Put("key", 10)
+		l.Flush()
 	}
-	if l.rest(200); !l.head.Prelude.Exists() {
-		t.Fatalf("the head is %+v", l.head.Manifest)
+	if rest(l, 200); !l.Latest.Prelude.Exists() {
+		t.Fatalf("the head is %+v", l.Latest.Manifest)
 	}
-	l.wantSound()
-	l.wantReadable()
-	l.wantRestorable(nil)
+	l.WantSound()
+	l.WantReadable()
+	l.WantRestorable(nil)
 }
 
 func TestVerifyNamesEachDamagedObjectOfAPrelude(t *testing.T) {
 	l, _ := rested(t, 45)
-	chunks := must(l.reader().wholePrelude(l.ctx, l.head.Prelude)).Chunks
+	chunks := Must(l.Reader().WholePrelude(l.Ctx, l.Latest.Prelude)).Chunks
 	gaps := []head.Chunk{chunks[1], chunks[len(chunks)-2]}
-	want := []string{snapshotObjects(l.head.Prelude.Snapshot)[0], ChunkName(l.head.Prelude.Chunk)}
+	want := []string{objname.SnapshotObjects(l.Latest.Prelude.Snapshot)[0], objname.Chunk(l.Latest.Prelude.Chunk)}
 	for _, name := range want {
-		l.replace(name, nil)
+		l.Replace(name, nil)
 	}
 	for _, c := range gaps { // whose names nothing else has
-		l.replace(ChunkName(c), nil)
-		first, _, _ := strings.Cut(ChunkName(c), "-")
+		l.Replace(objname.Chunk(c), nil)
+		first, _, _ := strings.Cut(objname.Chunk(c), "-")
 		want = append(want, first+"-*")
 	}
 	var got []string
-	for _, damage := range must(l.reader().Verify(l.ctx)).Damaged {
+	for _, damage := range Must(verify.Archive(l.Ctx, l.Reader())).Damaged {
 		got = append(got, damage.Object)
 	}
 	slices.Sort(got)

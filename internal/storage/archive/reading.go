@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A reading is how far this process has got with the snapshot that the floor is to rise to. Unlike
@@ -39,14 +40,14 @@ func (a *Archive) readShare(ctx context.Context, s head.Snapshot) (done bool, er
 	if b.snapshot != s {
 		b = bookmark{snapshot: s}
 	}
-	t, known := a.tables.get(metaName(s))
+	t, known := a.tables.get(objname.Meta(s))
 	if !known || b.parts == 0 {
 		if _, t, err = a.readMeta(ctx, s); err != nil {
 			return false, err
 		}
 	}
 	parts := partsOf(s, t)[b.parts:]
-	parts = parts[:min(len(parts), partsInFlight+s.Parts/snapshotSteps)]
+	parts = parts[:min(len(parts), PartsInFlight+s.Parts/snapshotSteps)]
 	buffers := a.newBuffers()
 	// Each counts four times, so that reading holds no more memory than writing did.
 	err = pipeline(ctx, a, parts, func(p part) int64 { return 4 * p.bytes }, func(ctx context.Context, p part) (struct{}, error) {

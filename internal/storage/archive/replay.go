@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -185,7 +186,7 @@ func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*en
 	at := c.After
 	for _, s := range sections {
 		if raw, err = s.unpack(raw); err != nil {
-			return a.damaged(ChunkName(c), err)
+			return a.damaged(objname.Chunk(c), err)
 		}
 		for r := codec.NewReader(raw); r.Len() > 0; at = e.Position {
 			if _, err := e.DecodeSummary(r.Bytes()); err != nil || !e.Follows(at) {
@@ -202,7 +203,7 @@ func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*en
 }
 
 func (a *Archive) brokenChain(c head.Chunk) error {
-	return a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
+	return a.damaged(objname.Chunk(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
 }
 
 // Records passes yield every retained record, from the one after m's floor

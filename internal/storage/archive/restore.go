@@ -66,6 +66,20 @@ func (a *Archive) RestoreAt(ctx context.Context, at RestorePoint) (*store.State,
 	return state, v, err
 }
 
+// Reach is one attempt at Restore, for a manifest that no head has yet.
+func (a *Archive) Reach(ctx context.Context, m head.Manifest, from *store.State) (*store.State, error) {
+	r := restorer{Archive: a, state: from}
+	err := r.reach(ctx, m)
+	return r.state, err
+}
+
+// Replay returns the state at m's tip, by applying the entries that follow from.
+func (a *Archive) Replay(ctx context.Context, m head.Manifest, from *store.State) (*store.State, error) {
+	r := restorer{Archive: a, state: from}
+	err := r.replay(WithRestoreRetries(ctx), m)
+	return r.state, err
+}
+
 type restorer struct {
 	*Archive
 	stop  RestorePoint
@@ -79,7 +93,7 @@ func (r *restorer) includes(p entry.Position) bool {
 }
 
 func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) {
-	ctx = withRestoreRetries(ctx)
+	ctx = WithRestoreRetries(ctx)
 	for {
 		v, err := r.CurrentHead(ctx)
 		if err == nil && v.Counter == 0 {
@@ -129,7 +143,7 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 		switch err := r.replay(ctx, m); {
 		case errors.Is(err, errDiverged):
 			r.state = nil
-		case !isDamage(err):
+		case !IsDamage(err):
 			return err
 		}
 	}
@@ -144,7 +158,7 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 		if err == nil {
 			return replayErr
 		}
-		if !isDamage(err) {
+		if !IsDamage(err) {
 			return err
 		}
 		r.opts.Logger.Error("passing over a damaged snapshot", "error", err)
@@ -173,4 +187,26 @@ func (r *restorer) isNear(ctx context.Context, m head.Manifest, s head.Snapshot)
 	chunks, err := r.chunks(ctx, m, func(after, last entry.Position) bool { return last.Index > from && after.Index < s.At.Index })
 	entries := int(s.At.Index - min(from, s.At.Index))
 	return err == nil && entries+len(chunks)*requestWeight <= r.state.Keys()+(1+s.Parts)*requestWeight
+}
+
+// CheckSource fails unless the bucket has its cluster's newest head, and that follows from the one that was read.
+// One that was put back lacks confirmed writes, and a deposed leader may have added unconfirmed ones to it.
+func (a *Archive) CheckSource(ctx context.Context, read head.Mark) error {
+	v, err := a.CheckedHead(WithRestoreRetries(ctx))
+	if err == nil {
+		err = read.Check(&v.Head)
+	}
+	return explainHead(v, err)
+}
+
+// ConfirmedAt is RestoreAt for those who act on the state. It fails if a head that was put back could have made that wrong.
+func (a *Archive) ConfirmedAt(ctx context.Context, at RestorePoint) (*store.State, head.Version, error) {
+	state, source, err := a.RestoreAt(ctx, at)
+	// A confirmed revision is the same under every head, so one that is asked for by number needs no newer.
+	if err == nil && (at.Revision == 0 || !source.Confirms(state.Position().Index)) {
+		if err := a.CheckSource(ctx, source.Mark()); err != nil {
+			return nil, source, fmt.Errorf("source: %w", err)
+		}
+	}
+	return state, source, err
 }

@@ -89,7 +89,7 @@ func (k *Maintainer) raiseFloor(ctx context.Context) error {
 		}
 		k.readAt = now.Add(snapshotRest)
 		switch done, err := k.archive.readShare(ctx, s); {
-		case isDamage(err): // which has been reported
+		case IsDamage(err): // which has been reported
 			continue
 		case !done:
 			return err

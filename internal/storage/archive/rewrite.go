@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A snapshot past a damaged chunk saves the present state, but not that chunk's history. If a node still
@@ -19,7 +20,7 @@ const lostChunksMax = 8192
 
 // CachedChunk returns c's object if the disk cache has it, and otherwise nil.
 func (a *Archive) CachedChunk(c head.Chunk) []byte {
-	e := extent{ChunkName(c), 0, c.Bytes - trailerBytes}
+	e := extent{objname.Chunk(c), 0, c.Bytes - trailerBytes}
 	if data := binary.LittleEndian.AppendUint64(a.cache.read(e, e), uint64(c.Footer)); IsChunk(c, data) {
 		return data
 	}
@@ -42,7 +43,7 @@ func IsChunk(c head.Chunk, data []byte) bool {
 	if int64(len(data)) != c.Bytes || end < 0 || binary.LittleEndian.Uint64(data[end:]) != uint64(c.Footer) {
 		return false
 	}
-	sections, err := splitSections(ChunkName(c), 0, data[:end])
+	sections, err := splitSections(objname.Chunk(c), 0, data[:end])
 	if err == nil {
 		_, err = source{chunk: c}.decodeTable(sections[max(0, len(sections)-footerSections):])
 	}
@@ -64,7 +65,7 @@ func (a *Archive) RewriteChunks(ctx context.Context, m head.Manifest, find func(
 		return err
 	}
 	for _, c := range slices.Backward(chunks) {
-		name := ChunkName(c)
+		name := objname.Chunk(c)
 		if !lost[name] || c.Inline != "" {
 			continue
 		}

@@ -86,12 +86,3 @@ func (k *Maintainer) nameSalvage(ctx context.Context, w *snapshotWriter, m head.
 	}
 	return w.lost[0]
 }
-
-// checkSalvage checks the head's salvage against its checksums.
-func (v *verifier) checkSalvage(ctx context.Context) (err error) {
-	s := v.report.Head.Salvage
-	for done := !s.Partial; !done && err == nil; {
-		done, err = v.readShare(ctx, s)
-	}
-	return v.note(err, new(int))
-}

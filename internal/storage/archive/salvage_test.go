@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"bytes"
@@ -14,11 +14,15 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 )
 
 // A forgetter is a process that has only some keys' values at hand.
 type forgetter struct {
-	*leader
+	*Leader
 	process *Archive
 	has     string // the keys
 }
@@ -27,38 +31,38 @@ func (f *forgetter) Retain(*store.State) (Loader, func(int)) {
 	return func(ctx context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		for i, kv := range kvs {
 			if strings.Contains(f.has, string(kv.Key)) {
-				f.load(kvs[i : i+1])
+				f.Load(kvs[i : i+1])
 			}
 		}
-		return f.process.LoadValues(ctx, f.head.Manifest, kvs)
+		return f.process.LoadValues(ctx, f.Latest.Manifest, kvs)
 	}, func(int) {}
 }
 
 // lead gives it an epoch, for as long as it takes to succeed or to give way.
 func (f *forgetter) lead() {
-	f.takeOver()
-	f.flush()
+	f.TakeOver()
+	f.Flush()
 	k := NewMaintainer(f.process, f, Policy{SnapshotBytes: 1})
 	defer k.Close()
 	for range 20 {
-		if f.now = f.now.Add(time.Second); errors.Is(k.Step(f.ctx), ErrValueLost) {
+		if f.Now = f.Now.Add(time.Second); errors.Is(k.Step(f.Ctx), ErrValueLost) {
 			return
 		}
 	}
 }
 
 // scattered returns a bucket that has lost the values of a, b and c, and processes that have the given ones.
-func scattered(t *testing.T, have ...string) (l *leader, processes []*forgetter) {
-	l = newLeader(t, Options{PartBytes: 1500}, Policy{})
+func scattered(t *testing.T, have ...string) (l *Leader, processes []*forgetter) {
+	l = NewLeader(t, Options{PartBytes: 1500}, Policy{})
 	for _, key := range "abcdefghijklmnop" {
-		l.put(string(key), 1000)
-		l.flush()
+		l.Put(string(key), 1000)
+		l.Flush()
 	}
-	for _, c := range l.head.Chunks[:3] {
-		l.replace(ChunkName(c), nil)
+	for _, c := range l.Latest.Chunks[:3] {
+		l.Replace(objname.Chunk(c), nil)
 	}
 	for _, has := range have {
-		processes = append(processes, &forgetter{l, l.reader(), has})
+		processes = append(processes, &forgetter{l, l.Reader(), has})
 	}
 	return l, processes
 }
@@ -66,15 +70,15 @@ func scattered(t *testing.T, have ...string) (l *leader, processes []*forgetter)
 func TestNodesThatHaveEveryValueBetweenThemTakeASnapshot(t *testing.T) {
 	l, processes := scattered(t, "a", "b", "c")
 	for turn := range 6 {
-		if processes[turn%3].lead(); l.head.Salvage.Partial != (turn == 3 || turn == 4) || len(l.head.Snapshots) != turn/5 {
-			t.Fatalf("after turn %d the head is %+v", turn, l.head.Manifest)
+		if processes[turn%3].lead(); l.Latest.Salvage.Partial != (turn == 3 || turn == 4) || len(l.Latest.Snapshots) != turn/5 {
+			t.Fatalf("after turn %d the head is %+v", turn, l.Latest.Manifest)
 		}
 	}
-	alone := head.Manifest{Floor: l.head.Snapshots[0].At, Tip: l.head.Snapshots[0].At, Snapshots: l.head.Snapshots}
-	must(l.readValues(l.reader(), alone, allKeys(l.State())))
-	l.wantRestorable(nil)
-	if !slices.Equal(l.names(snapshotsPrefix), slices.Sorted(slices.Values(snapshotObjects(l.head.Snapshots[0])))) {
-		t.Errorf("the bucket still has %v", l.names(snapshotsPrefix))
+	alone := head.Manifest{Floor: l.Latest.Snapshots[0].At, Tip: l.Latest.Snapshots[0].At, Snapshots: l.Latest.Snapshots}
+	Must(l.ReadValues(l.Reader(), alone, AllKeys(l.State())))
+	l.WantRestorable(nil)
+	if !slices.Equal(l.Names(objname.SnapshotsPrefix), slices.Sorted(slices.Values(objname.SnapshotObjects(l.Latest.Snapshots[0])))) {
+		t.Errorf("the bucket still has %v", l.Names(objname.SnapshotsPrefix))
 	}
 }
 
@@ -83,21 +87,21 @@ func TestASalvageKeepsWhatCanBeHadAndIsNeverTakenForASnapshot(t *testing.T) {
 	salvages := map[head.Snapshot]bool{}
 	for turn := range 30 {
 		processes[turn%3].lead()
-		salvages[l.head.Salvage] = true
+		salvages[l.Latest.Salvage] = true
 	}
-	if len(salvages) > 1+2*len(processes) || len(l.head.Snapshots) > 0 || l.head.Floor.Index > 0 {
-		t.Fatalf("after %d salvages the head is %+v", len(salvages), l.head.Manifest)
+	if len(salvages) > 1+2*len(processes) || len(l.Latest.Snapshots) > 0 || l.Latest.Floor.Index > 0 {
+		t.Fatalf("after %d salvages the head is %+v", len(salvages), l.Latest.Manifest)
 	}
-	if missing, err := l.readValues(l.reader(), l.head.Manifest, allKeys(l.State())); missing != 1 || !isDamage(err) {
+	if missing, err := l.ReadValues(l.Reader(), l.Latest.Manifest, AllKeys(l.State())); missing != 1 || !IsDamage(err) {
 		t.Errorf("%d values are missing: %v", missing, err)
 	}
-	b := rebuilder{Archive: l.reader(), Survivors: Survivors{Cluster: l.head.Cluster}}
-	if err := b.readSnapshots(l.ctx, must(b.listData(l.ctx, b.Cluster))); err != nil || len(b.snapshots) > 0 {
-		t.Errorf("a rebuild finds %v: %v", b.snapshots, err)
+	a := l.Reader()
+	if found, err := a.FindSnapshots(l.Ctx, l.Latest.Cluster, Must(a.ListData(l.Ctx, l.Latest.Cluster))); err != nil || len(found) > 0 {
+		t.Errorf("a rebuild finds %v: %v", found, err)
 	}
-	part := partName(l.head.Salvage, 0)
-	l.flipByte(part, 10)
-	if damaged := must(l.reader().Verify(l.ctx)).Damaged; !strings.Contains(fmt.Sprint(damaged), part) {
+	part := objname.Part(l.Latest.Salvage, 0)
+	l.FlipByte(part, 10)
+	if damaged := Must(verify.Archive(l.Ctx, l.Reader())).Damaged; !strings.Contains(fmt.Sprint(damaged), part) {
 		t.Errorf("verify finds %v", damaged)
 	}
 }
@@ -105,15 +109,15 @@ func TestASalvageKeepsWhatCanBeHadAndIsNeverTakenForASnapshot(t *testing.T) {
 // A load reports only the first damage that it meets, which may be another each time.
 func TestManyLostObjectsDoNotCostASalvageEach(t *testing.T) {
 	l, processes := scattered(t, "")
-	processes[0].process.opts.PartBytes = 1 << 20 // so that there is one load
-	for _, c := range l.head.Chunks {
-		l.replace(ChunkName(c), nil)
+	processes[0].process.Tune().PartBytes = 1 << 20 // so that there is one load
+	for _, c := range l.Latest.Chunks {
+		l.Replace(objname.Chunk(c), nil)
 	}
 	salvages := map[head.Snapshot]bool{}
 	for _, key := range "abcdefghijklmn" {
 		processes[0].has += string(key) // so that a later one is met first
 		processes[0].lead()
-		salvages[l.head.Salvage] = true
+		salvages[l.Latest.Salvage] = true
 	}
 	if len(salvages) > 3 { // one of which is none
 		t.Errorf("there were %d", len(salvages)-1)
@@ -127,16 +131,17 @@ func TestNoPartIsPutBothWithAndWithoutAValue(t *testing.T) {
 		f := processes[0]
 		f.lead()
 		f.has = has[0]
-		puts := &recorder{spy: l.bucket, sent: map[string][]byte{}, t: t}
+		puts := &recorder{Spy: l.Bucket, sent: map[string][]byte{}, t: t}
 		puts.failing = func() { f.has = has[1] }
-		f.process.bucket, f.process.opts.Parallelism = puts, 1
+		f.process.SetBucket(puts)
+		f.process.Tune().Parallelism = 1
 		f.lead()
 	}
 }
 
 // A recorder fails the first part for as long as it is retried, and checks that no name is sent two contents.
 type recorder struct {
-	*spy
+	*Spy
 	t       *testing.T
 	sent    map[string][]byte
 	failed  int
@@ -147,10 +152,10 @@ func (r *recorder) Put(ctx context.Context, name string, data []byte, cond bucke
 	if before, ok := r.sent[name]; ok && !bytes.Equal(before, data) {
 		r.t.Errorf("%s was put with other bytes", name)
 	}
-	if r.sent[name] = bytes.Clone(data); strings.HasSuffix(name, "/000000") && r.failed < attemptsMax {
+	if r.sent[name] = bytes.Clone(data); strings.HasSuffix(name, "/000000") && r.failed < AttemptsMax {
 		r.failed++
 		r.failing()
-		return "", errFlaky
+		return "", ErrFlaky
 	}
-	return r.spy.Put(ctx, name, data, cond)
+	return r.Spy.Put(ctx, name, data, cond)
 }

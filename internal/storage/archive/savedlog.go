@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A saved log is two objects. The one that describes it is small, and is written last.
@@ -20,8 +21,9 @@ const (
 	savedEntries     = "entries"
 )
 
-func savedLogName(l head.SavedLog) string {
-	name := fmt.Sprintf("%s%s.%s", folder(logsPrefix, l.Seen.Cluster), l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
+// SavedLogName returns what the names of l's objects begin with.
+func SavedLogName(l head.SavedLog) string {
+	name := fmt.Sprintf("%s%s.%s", objname.Folder(objname.LogsPrefix, l.Seen.Cluster), l.Node, objname.Range(l.Base.Index+1, l.Last, l.Seen.Epoch))
 	if l.Process != 0 {
 		name += fmt.Sprintf(".%016x", uint64(l.Process))
 	}
@@ -34,12 +36,12 @@ func savedLogName(l head.SavedLog) string {
 // SaveLog puts a node's spill and log in the bucket, for a recovery. A log that is there
 // already stays as it is: the process that first saved it knew the most.
 func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
-	name := savedLogName(l)
+	name := SavedLogName(l)
 	a.sawSealed.CompareAndSwap(false, l.Sealed)
 	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if err := a.retry(ctx, func() error { return a.checkTraced(ctx, l.Seen) }); err != nil {
+	if err := a.Retry(ctx, func() error { return a.checkTraced(ctx, l.Seen) }); err != nil {
 		return err
 	}
 	if err := a.saveSpilled(ctx, l.Seen); err != nil {
@@ -61,7 +63,7 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 
 // SavedLogs returns the descriptions of the saved logs, but for damaged ones.
 func (a *Archive) SavedLogs(ctx context.Context, cluster uint64) (logs []head.SavedLog, err error) {
-	listed, err := a.list(ctx, folder(logsPrefix, cluster))
+	listed, err := a.List(ctx, objname.Folder(objname.LogsPrefix, cluster))
 	if err != nil {
 		return nil, err
 	}
@@ -81,14 +83,14 @@ func (a *Archive) SavedLogs(ctx context.Context, cluster uint64) (logs []head.Sa
 	return logs, nil
 }
 
-// readSavedLog returns l's entries.
-func (a *Archive) readSavedLog(ctx context.Context, l head.SavedLog) (entries []*entry.Entry, err error) {
-	sections, err := a.readUnnamed(ctx, savedLogName(l)+savedEntries)
+// ReadSavedLog returns l's entries.
+func (a *Archive) ReadSavedLog(ctx context.Context, l head.SavedLog) (entries []*entry.Entry, err error) {
+	sections, err := a.readUnnamed(ctx, SavedLogName(l)+savedEntries)
 	if err == nil {
 		entries, err = decodeSavedLog(l, sections)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the log that %s saved: %w; move %s out of the prefix", l.Node, err, savedLogName(l))
+		return nil, fmt.Errorf("the log that %s saved: %w; move %s out of the prefix", l.Node, err, SavedLogName(l))
 	}
 	return entries, nil
 }
@@ -121,16 +123,16 @@ var sealedPattern = regexp.MustCompile(`\.e(\d{1,19})\.[0-9a-f]{16}\.sealed\d+/[
 
 // spentLogs returns the objects of the logs that nodes saved for want of a leader, and which a takeover has made
 // needless. They hold keys and values. Those from before a recovery stay: an operator may want what it passed over.
-func (a *Archive) spentLogs(ctx context.Context, h head.Head) (spent []dataObject, _ error) {
+func (a *Archive) spentLogs(ctx context.Context, h head.Head) (spent []DataObject, _ error) {
 	if !a.sawSealed.Load() { // most clusters never have one, and need not pay for a listing
 		return nil, nil
 	}
-	listed, err := a.list(ctx, folder(logsPrefix, h.Cluster))
+	listed, err := a.List(ctx, objname.Folder(objname.LogsPrefix, h.Cluster))
 	for _, o := range listed {
 		if match := sealedPattern.FindStringSubmatch(o.Name); match != nil {
 			epoch, _ := strconv.ParseUint(match[1], 10, 64) // the pattern admits only numbers that fit
 			if h.Recovered < entry.Epoch(epoch) && entry.Epoch(epoch) < h.Tip.Epoch {
-				spent = append(spent, dataObject{Object: o})
+				spent = append(spent, DataObject{Object: o})
 			}
 		}
 	}

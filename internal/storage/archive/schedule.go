@@ -78,7 +78,7 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 		k.release(w.keysWritten)
 	}
 	if !done {
-		if isDamage(err) || errors.Is(err, ErrNotRetained) || errors.Is(err, store.Compacted) {
+		if IsDamage(err) || errors.Is(err, ErrNotRetained) || errors.Is(err, store.Compacted) {
 			// A value is lost, so only a state in which its key has changed can be written.
 			if k.endSnapshot(); w.draft.Outline && k.inDoubt == nil {
 				err = errors.Join(err, k.dropDraft(ctx))
@@ -157,7 +157,7 @@ func (k *Maintainer) beginSnapshot(ctx context.Context, h head.Head) error {
 // worthAnOutline reports whether a snapshot of state should be a draft. With few large values an outline is most of
 // the work over again. It is then only for a snapshot that was due before this epoch, and so may have been cut short already.
 func (k *Maintainer) worthAnOutline(state *store.State) bool {
-	return state.Bytes() > partsInFlight*int64(k.archive.opts.PartBytes) && (state.Bytes() >= 2*state.MemoryBytes() || !k.caughtUp)
+	return state.Bytes() > PartsInFlight*int64(k.archive.opts.PartBytes) && (state.Bytes() >= 2*state.MemoryBytes() || !k.caughtUp)
 }
 
 // writeOutline makes a draft of the snapshot, once all its outline is written.
@@ -252,7 +252,7 @@ func (k *Maintainer) snapshotDue(ctx context.Context, m head.Manifest, state *st
 	for _, c := range chunks {
 		t.chunks, t.weight, t.last = t.chunks+1, t.weight+c.Weight, c.Last.Index
 	}
-	return k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || isDamage(err), err
+	return k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || IsDamage(err), err
 }
 
 // A tally sums up the chunks that hold the entries after one, through another, so that a step looks only at new ones.

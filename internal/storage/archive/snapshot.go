@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A snapshot is numbered parts that hold its keys in order, and an object for the rest.
@@ -44,7 +45,8 @@ type valueBlock struct {
 // a *DamageError, ErrNotRetained or store.Compacted. With the first, it has loaded all the others.
 type Loader = func(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error
 
-func allKeys(state *store.State) []*entry.KeyValue {
+// AllKeys returns state's, in order.
+func AllKeys(state *store.State) []*entry.KeyValue {
 	keys := make([]*entry.KeyValue, 0, state.Keys())
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
 		keys = append(keys, kv)
@@ -151,7 +153,7 @@ func snapshotObject(s head.Snapshot, name string) object {
 
 // readMeta returns the state's meta, still packed, and the table of s's parts.
 func (a *Archive) readMeta(ctx context.Context, s head.Snapshot) (section, *table, error) {
-	name := metaName(s)
+	name := objname.Meta(s)
 	sections, err := a.fetch(ctx, snapshotObject(s, name), 0, 0)
 	if err != nil {
 		return nil, nil, err
@@ -166,7 +168,7 @@ func (a *Archive) readMeta(ctx context.Context, s head.Snapshot) (section, *tabl
 
 // contents returns the table of s's parts.
 func (a *Archive) contents(ctx context.Context, s head.Snapshot) (t *table, err error) {
-	t, known := a.tables.get(metaName(s))
+	t, known := a.tables.get(objname.Meta(s))
 	if !known {
 		_, t, err = a.readMeta(ctx, s)
 	}
@@ -176,7 +178,7 @@ func (a *Archive) contents(ctx context.Context, s head.Snapshot) (t *table, err 
 func partsOf(s head.Snapshot, t *table) []part {
 	parts := make([]part, len(t.parts))
 	for i, l := range t.parts {
-		parts[i] = part{name: partName(s, i), partLayout: l}
+		parts[i] = part{name: objname.Part(s, i), partLayout: l}
 	}
 	return parts
 }
@@ -189,7 +191,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 		return nil, err
 	}
 	if meta, err = packed.unpack(nil); err != nil {
-		return nil, a.damaged(metaName(s), err)
+		return nil, a.damaged(objname.Meta(s), err)
 	}
 	// Only a part's download is weighed: its keys are there to stay.
 	weigh := func(p part) int64 { return p.bytes - p.keysAt }
@@ -214,15 +216,15 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 
 // LoadSnapshot returns the state that s holds, without its large values.
 func (a *Archive) LoadSnapshot(ctx context.Context, s head.Snapshot) (*store.State, error) {
-	state, err := a.loadParts(ctx, s)
+	state, err := a.LoadParts(ctx, s)
 	if err == nil && (state.Position() != s.At || state.Bytes() != s.Weight) {
-		return nil, a.damaged(metaName(s), fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt))
+		return nil, a.damaged(objname.Meta(s), fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt))
 	}
 	return state, err
 }
 
-// loadParts is LoadSnapshot for one whose Weight is only a guess.
-func (a *Archive) loadParts(ctx context.Context, s head.Snapshot) (*store.State, error) {
+// LoadParts is LoadSnapshot for one whose Weight is only a guess.
+func (a *Archive) LoadParts(ctx context.Context, s head.Snapshot) (*store.State, error) {
 	var parts [][]*entry.KeyValue
 	progress := a.newProgress("loading a snapshot", s.Parts)
 	meta, err := a.readSnapshot(ctx, s, func(keys []*entry.KeyValue) error {
@@ -235,7 +237,7 @@ func (a *Archive) loadParts(ctx context.Context, s head.Snapshot) (*store.State,
 	}
 	state, err := store.Load(meta, parts)
 	if err != nil {
-		return nil, a.damaged(metaName(s), err)
+		return nil, a.damaged(objname.Meta(s), err)
 	}
 	return state, nil
 }

@@ -12,10 +12,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// partsInFlight is how many parts are uploaded together.
-const partsInFlight = 4
+// PartsInFlight is how many parts are uploaded together.
+const PartsInFlight = 4
 
 // A snapshotWriter uploads a state a few parts at a time, so that its caller
 // can pace it and do other work between. Only those parts' values are in memory.
@@ -49,14 +50,14 @@ type snapshotWriter struct {
 func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
 	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
 	w := a.writerOf(s, load, a.opts.PartBytes, 1)
-	w.keys, w.meta = allKeys(state), state.AppendMeta(nil)
+	w.keys, w.meta = AllKeys(state), state.AppendMeta(nil)
 	return w
 }
 
 func (a *Archive) writerOf(s head.Snapshot, load Loader, partBytes, buffers int) *snapshotWriter {
 	w := &snapshotWriter{
 		archive: a, load: load, partBytes: partBytes, Snapshot: s,
-		buffers: make(chan []byte, buffers), packers: make(freeList[packer], partsInFlight),
+		buffers: make(chan []byte, buffers), packers: make(freeList[packer], PartsInFlight),
 	}
 	for range buffers {
 		w.buffers <- nil
@@ -72,7 +73,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 	if err != nil {
 		return false, err
 	}
-	err = pipeline(ctx, a, parts, func(part) int64 { return a.opts.TransferBytes / partsInFlight }, w.putPart, func(p part) error {
+	err = pipeline(ctx, a, parts, func(part) int64 { return a.opts.TransferBytes / PartsInFlight }, w.putPart, func(p part) error {
 		w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
 		a.partPutAt.Store(new(a.opts.Now()))
 		n := len(p.keys)
@@ -90,7 +91,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 		}
 	case len(w.keys)+len(w.unread) == 0:
 		w.Partial = len(w.lost) > 0
-		err = w.putSections(ctx, metaName(w.Snapshot), w.meta, w.layouts)
+		err = w.putSections(ctx, objname.Meta(w.Snapshot), w.meta, w.layouts)
 		done = err == nil
 	case w.draft.Outline:
 		err = w.putProgress(ctx)
@@ -102,8 +103,8 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 // depends only on where it starts, so all writers of a draft agree on it.
 func (w *snapshotWriter) cut(ctx context.Context, bytes int64) (parts []part, _ error) {
 	var ends []int
-	for n := 0; len(parts) < partsInFlight || bytes > 0; {
-		p := part{name: partName(w.Snapshot, w.Parts+len(parts))}
+	for n := 0; len(parts) < PartsInFlight || bytes > 0; {
+		p := part{name: objname.Part(w.Snapshot, w.Parts+len(parts))}
 		for p.weight < w.partBytes && n < len(w.keys)+len(w.unread) {
 			if n < len(w.keys) {
 				p.weight, n = p.weight+w.weigh(w.keys[n]), n+1
@@ -136,7 +137,7 @@ func (w *snapshotWriter) putPart(ctx context.Context, p part) (part, error) {
 		return p, err
 	}
 	defer a.NoteBuffer(packer.bytes())()
-	err := a.retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
+	err := a.Retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
 	if errors.Is(err, bucket.ErrConditionFailed) {
 		p.partLayout, err = a.adoptPart(ctx, p, packer.object)
 	} else if err == nil && attempts == 1 {
@@ -168,7 +169,7 @@ func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error 
 // putSections puts an object that is only read whole, and that says the same whoever writes it.
 func (w *snapshotWriter) putSections(ctx context.Context, name string, first, second []byte) error {
 	object := appendSection(appendSection(nil, name, first), name, second)
-	if err := w.archive.retry(ctx, func() error { return w.put(ctx, name, object) }); !errors.Is(err, bucket.ErrConditionFailed) {
+	if err := w.archive.Retry(ctx, func() error { return w.put(ctx, name, object) }); !errors.Is(err, bucket.ErrConditionFailed) {
 		return err
 	}
 	return nil
@@ -183,7 +184,7 @@ func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) er
 
 // owns reports whether w, which may be nil, is at work on an object.
 func (w *snapshotWriter) owns(object string) bool {
-	return w != nil && (inSnapshot(w.Snapshot, object) || w.outline.owns(object))
+	return w != nil && (objname.InSnapshot(w.Snapshot, object) || w.outline.owns(object))
 }
 
 // SnapshotAdvanced reports whether this process has uploaded a part of a snapshot within that time.

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
@@ -73,8 +74,8 @@ func spilledObject(file string) string { return strings.ReplaceAll(file, "_", "/
 
 // isSpilled reports whether an object's name is that of a spilled chunk.
 func isSpilled(object string) bool {
-	name, ok := parseName(object)
-	return ok && name.kind == chunksPrefix && name.writer == spillEpoch
+	name, ok := objname.Parse(object)
+	return ok && name.Kind == objname.ChunksPrefix && name.Writer == spillEpoch
 }
 
 // Load finds the chunks that an earlier process spilled, and checks every byte of them. It is
@@ -162,7 +163,7 @@ func (s *Spill) forget(through entry.Index) {
 	all := *s.chunks.Load()
 	kept := endingAfter(all, through)
 	for _, c := range all[:len(all)-len(kept)] {
-		s.garbage = append(s.garbage, spillFile(ChunkName(c)))
+		s.garbage = append(s.garbage, spillFile(objname.Chunk(c)))
 	}
 	if len(kept) == 0 {
 		kept, s.packer = nil, packer{}
@@ -193,7 +194,7 @@ func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record
 		if err := s.begin(after.Index); err != nil {
 			return head.Chunk{}, err
 		}
-	} else if _, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(ChunkName(chunks[0]))), 0, 1); err != nil {
+	} else if _, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(objname.Chunk(chunks[0]))), 0, 1); err != nil {
 		// Somebody has made room. What came after the gap could never be uploaded from this disk.
 		return head.Chunk{}, fmt.Errorf("the start of the backlog is lost: %w", err)
 	}
@@ -264,8 +265,8 @@ func writeInPieces(f wal.File, data []byte) error {
 func (s *Spill) read(object string, offset, bytes int64) ([]byte, error) {
 	data, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(object)), offset, bytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		name, _ := parseName(object)
-		if chunks := s.Chunks(); len(chunks) == 0 || name.last <= chunks[0].After.Index {
+		name, _ := objname.Parse(object)
+		if chunks := s.Chunks(); len(chunks) == 0 || name.Last <= chunks[0].After.Index {
 			return nil, ErrSpillTrimmed
 		}
 		return nil, nil // which its reader takes for damage

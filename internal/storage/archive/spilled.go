@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // The calls in this file write, read and upload the chunks of Options.Spill.
@@ -67,7 +68,7 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 			return head.Chunk{}, err
 		}
 		if !records[0].Follows(after) {
-			return head.Chunk{}, fmt.Errorf("%s: %w", spillFile(ChunkName(c)), errDiverged)
+			return head.Chunk{}, fmt.Errorf("%s: %w", spillFile(objname.Chunk(c)), errDiverged)
 		}
 		return a.PutChunk(ctx, c.Cluster, epoch, after, records)
 	}
@@ -78,7 +79,7 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 	body := sections[:max(0, len(sections)-footerSections)]
 	footer, err := source{chunk: c}.decodeTable(sections[len(body):])
 	if err != nil {
-		return head.Chunk{}, a.damaged(ChunkName(c), err)
+		return head.Chunk{}, a.damaged(objname.Chunk(c), err)
 	}
 	p := a.packers.get()
 	return a.putPacked(ctx, &p, p.relabelChunk(epoch, body, footer))
@@ -89,7 +90,7 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 func (p *packer) relabelChunk(epoch entry.Epoch, body []section, footer *table) *table {
 	l := footer.chunks[0]
 	l.Epoch = epoch
-	p.begin(ChunkName(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
+	p.begin(objname.Chunk(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
 	for _, s := range body {
 		p.object = appendPacked(p.object, p.name, s)
 	}
@@ -142,7 +143,7 @@ func (a *Archive) saveSpilled(ctx context.Context, seen head.Mark) error {
 		if after.Index < seen.Tip.Index {
 			after = seen.Tip
 		}
-		err := a.retry(ctx, func() error {
+		err := a.Retry(ctx, func() error {
 			_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
 			return err
 		})

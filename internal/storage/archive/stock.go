@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A Stock is what a listing showed of some objects, by name. One that is missing has the zero Object.
@@ -28,13 +29,13 @@ func (d Doubt) Covers(kv *entry.KeyValue) bool {
 // written to, since before, which may be nil. It reads none of them: only a read of a value tells whether that is lost.
 func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest, before Stock) (now Stock, doubts []Doubt, err error) {
 	chunks, err := a.chunksAfter(ctx, m, m.Floor.Index)
-	if isDamage(err) { // not even the name of what is lost is known
+	if IsDamage(err) { // not even the name of what is lost is known
 		return before, []Doubt{{last: math.MaxInt64}}, nil
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	listed, err := a.listStock(ctx, folder(chunksPrefix, cluster), folder(snapshotsPrefix, cluster))
+	listed, err := a.listStock(ctx, objname.Folder(objname.ChunksPrefix, cluster), objname.Folder(objname.SnapshotsPrefix, cluster))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -48,12 +49,12 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 		return !fits(o, bytes)
 	}
 	for _, c := range chunks {
-		if c.Inline == "" && changed(ChunkName(c), c.Bytes) {
+		if c.Inline == "" && changed(objname.Chunk(c), c.Bytes) {
 			doubts = append(doubts, Doubt{after: c.After.Revision, last: c.Last.Revision})
 		}
 	}
 	for _, s := range m.SnapshotsAndSalvage() {
-		for i, name := range snapshotObjects(s) {
+		for i, name := range objname.SnapshotObjects(s) {
 			if changed(name, 0) {
 				a.tables.remove(name) // or this node could still read what no other can
 				doubts = append(doubts, Doubt{last: s.At.Revision, keys: a.keysOfPart(ctx, s, i-1)})
@@ -64,7 +65,7 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 }
 
 func (a *Archive) listStock(ctx context.Context, prefixes ...string) (Stock, error) {
-	lists, err := collect(ctx, a, prefixes, a.list)
+	lists, err := collect(ctx, a, prefixes, a.List)
 	listed := Stock{}
 	for _, o := range slices.Concat(lists...) {
 		listed[o.Name] = o

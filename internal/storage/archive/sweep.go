@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // Deleting. A delete may land at any later time, under any later leader, so the
@@ -121,7 +122,7 @@ func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
 // delete tries again after a quick failure, but not after one that hung: the next listing is waiting.
 func (a *Archive) delete(ctx context.Context, name string) (err error) {
 	began := a.opts.Now()
-	_ = a.retry(ctx, func() error {
+	_ = a.Retry(ctx, func() error {
 		if err = a.bucket.Delete(ctx, name); err != nil && a.opts.Now().Sub(began) < deleteRetryTime {
 			return err
 		}
@@ -138,10 +139,10 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	}
 	for _, c := range m.Chunks {
 		if c.Inline != "" { // it need not be there yet, but must be spared if it is
-			delete(before, ChunkName(c))
+			delete(before, objname.Chunk(c))
 		}
 	}
-	var listed, garbage []dataObject
+	var listed, garbage []DataObject
 	current := k.holder.Head()
 	longAt := k.archive.opts.Now().Add(longListing)
 	meanwhile := func(ctx context.Context) error {
@@ -152,7 +153,7 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	}
 	// A chore that fails meanwhile must not cost the listing.
 	choreErr := k.beside(ctx, meanwhile, func(ctx context.Context) error {
-		if listed, err = k.archive.listData(ctx, current.Cluster); err == nil {
+		if listed, err = k.archive.ListData(ctx, current.Cluster); err == nil {
 			garbage, err = k.archive.spentLogs(ctx, current)
 		}
 		return nil
@@ -172,10 +173,10 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	kept := map[parsedName]bool{}
+	kept := map[objname.Parsed]bool{}
 	for _, o := range listed {
-		if _, live := named[o.Name]; live && o.kind == chunksPrefix {
-			kept[o.withoutSerial()] = true
+		if _, live := named[o.Name]; live && o.Kind == objname.ChunksPrefix {
+			kept[o.WithoutSerial()] = true
 		}
 	}
 	gaps := gapsAmong(named)
@@ -185,7 +186,7 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	defer stopReading()
 	for _, o := range listed {
 		bytes, live := named[o.Name]
-		if !live && !inGap(o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
+		if !live && !inGap(o, gaps) && k.mayDelete(o, h) && !kept[o.WithoutSerial()] {
 			if spared, err := k.archive.mayDisplace(reading, o, h, chunks); err != nil {
 				unread = cmp.Or(unread, err)
 				stopReading()
@@ -209,7 +210,7 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 
 // schedule has the garbage deleted once its grace has passed. What is garbage stays so,
 // and if each epoch began the grace again, frequent takeovers would leave it for ever.
-func (k *Maintainer) schedule(garbage []dataObject) {
+func (k *Maintainer) schedule(garbage []DataObject) {
 	a := k.archive
 	a.unnamed.mu.Lock()
 	defer a.unnamed.mu.Unlock()
@@ -229,18 +230,18 @@ func (k *Maintainer) schedule(garbage []dataObject) {
 }
 
 // mayDelete applies the rule above to an object that h does not name.
-func (k *Maintainer) mayDelete(o dataObject, h head.Head) bool {
+func (k *Maintainer) mayDelete(o DataObject, h head.Head) bool {
 	switch {
-	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
+	case o.Writer < h.Recovered && h.Floor.Epoch < h.Recovered:
 		return false
 	case inDraft(h.Manifest, o.Name):
 		return false
-	case o.kind == chunksPrefix && h.Prelude.Spans(o.last): // even if one is lost, and the chain to the rest with it
+	case o.Kind == objname.ChunksPrefix && h.Prelude.Spans(o.Last): // even if one is lost, and the chain to the rest with it
 		return false
-	case o.writer != h.Epoch:
-		return o.writer < h.Epoch
-	case o.kind == chunksPrefix:
-		return o.last <= h.Tip.Index
+	case o.Writer != h.Epoch:
+		return o.Writer < h.Epoch
+	case o.Kind == objname.ChunksPrefix:
+		return o.Last <= h.Tip.Index
 	}
 	return !k.snapshot.owns(o.Name)
 }
@@ -257,13 +258,13 @@ func (a *Archive) liveObjects(ctx context.Context, m head.Manifest) (map[string]
 	}
 	named := make(map[string]int64, len(chunks))
 	for _, x := range indexes {
-		named[IndexName(x)] = x.Bytes
+		named[objname.Index(x)] = x.Bytes
 	}
 	for _, c := range chunks {
-		named[ChunkName(c)] = c.Bytes
+		named[objname.Chunk(c)] = c.Bytes
 	}
 	for _, s := range snapshots {
-		for _, name := range snapshotObjects(s) {
+		for _, name := range objname.SnapshotObjects(s) {
 			named[name] = 0
 		}
 	}

@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"errors"
@@ -6,23 +6,26 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 func TestADeleteThatHungIsLeftForTheNextListing(t *testing.T) {
-	l := newLeader(t, Options{Parallelism: 1}, Policy{})
-	l.run(3, 4)
-	l.replace(IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Last: l.head.Tip}), []byte("x"))
-	l.takeOver()
-	l.run(1, 0) // which lists the bucket
-	l.bucket.intercept(func(verb, _ string) error {
+	l := NewLeader(t, Options{Parallelism: 1}, Policy{})
+	l.Run(3, 4)
+	l.Replace(objname.Index(head.Index{Cluster: l.Latest.Cluster, Epoch: 1, Last: l.Latest.Tip}), []byte("x"))
+	l.TakeOver()
+	l.Run(1, 0) // which lists the bucket
+	l.Bucket.Intercept(func(verb, _ string) error {
 		if verb != "delete" {
 			return nil
 		}
-		l.now = l.now.Add(15 * time.Second)
-		return errFlaky
+		l.Now = l.Now.Add(15 * time.Second)
+		return ErrFlaky
 	})
 	var err error
-	if got := l.bucket.count(func() { err = l.keeper.Step(l.ctx) }); got["delete"] != 1 || !errors.Is(err, errFlaky) {
+	if got := l.Bucket.Count(func() { err = l.Keeper.Step(l.Ctx) }); got["delete"] != 1 || !errors.Is(err, ErrFlaky) {
 		t.Errorf("the step made the requests %v, and ended with %v", got, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A table is the contents page of a gapless run of chunks: one chunk's footer,
@@ -36,7 +37,7 @@ type layout struct {
 // check returns an error if the index knows nothing of what the chunk holds.
 func (l *layout) check() error {
 	if len(l.blocks) == 0 {
-		return &DamageError{ChunkName(l.Chunk), errors.New("it could not be read when it was indexed")}
+		return &DamageError{objname.Chunk(l.Chunk), errors.New("it could not be read when it was indexed")}
 	}
 	return nil
 }

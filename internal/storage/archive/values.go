@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A large value is in the chunk that wrote it until the floor passes that, and in every
@@ -140,7 +141,7 @@ func (s *search) deliver(w want, value []byte) {
 
 // tolerate returns err unless it is damage, which another copy may make up for.
 func (s *search) tolerate(err error) error {
-	if !isDamage(err) {
+	if !IsDamage(err) {
 		return err
 	}
 	s.mu.Lock()
@@ -198,7 +199,7 @@ func (s *search) inSnapshot(ctx context.Context, snapshot head.Snapshot, wants [
 		parts = append(parts, wantedPart{i, wants})
 	})
 	spans, err := collect(ctx, s.Archive, parts, func(ctx context.Context, p wantedPart) (spans []span, _ error) {
-		o := snapshotObject(snapshot, partName(snapshot, p.number))
+		o := snapshotObject(snapshot, objname.Part(snapshot, p.number))
 		blocks, err := s.valueBlocks(ctx, o, contents.parts[p.number])
 		divide(p.wants, len(blocks), func(w want, i int) bool { return before(w, blocks[i].firstKey) }, func(i int, wants []want) {
 			spans = s.addBlock(spans, o, wantedBlock{blocks[i].offset, blocks[i].bytes, wants})
@@ -253,7 +254,7 @@ func (s *search) inChunks(ctx context.Context, m head.Manifest, wants []want) er
 		return i < len(wants) && wants[i].revision <= last.Revision
 	}
 	layouts, err := s.layouts(ctx, m, holdsAny)
-	if isDamage(err) {
+	if IsDamage(err) {
 		s.opts.Logger.Error("doing without a damaged index", "error", err)
 		if m, err = s.withoutIndexes(ctx, m, m.Floor.Index); err == nil {
 			layouts, err = s.layouts(ctx, m, holdsAny)
@@ -283,7 +284,7 @@ func (a *Archive) layouts(ctx context.Context, m head.Manifest, pick filter) (la
 	err = pipeline(ctx, a, sources, nil, func(ctx context.Context, s source) ([]layout, error) {
 		t, err := a.table(ctx, s)
 		switch {
-		case !s.isIndex() && isDamage(err):
+		case !s.isIndex() && IsDamage(err):
 			return []layout{{Chunk: s.chunk}}, nil
 		case err != nil:
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/base/ordered"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
@@ -23,7 +24,7 @@ const (
 
 // transient reports whether trying again might get past err.
 func transient(err error) bool {
-	if isDamage(err) {
+	if IsDamage(err) {
 		return false
 	}
 	for _, lasting := range []error{
@@ -37,9 +38,9 @@ func transient(err error) bool {
 	return true
 }
 
-// retry calls attempt until it succeeds, fails for good or has had its chances.
+// Retry calls attempt until it succeeds, fails for good or has had its chances.
 // Under a context from withRestoreRetries it has many more. It gives up early if ctx carries a guard that has closed.
-func (a *Archive) retry(ctx context.Context, attempt func() error) error {
+func (a *Archive) Retry(ctx context.Context, attempt func() error) error {
 	for n := 1; ; n++ {
 		err := attempt()
 		if err == nil || !transient(err) || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil || ctx.Value(noRetriesKey{}) != nil {
@@ -59,9 +60,9 @@ func (a *Archive) retry(ctx context.Context, attempt func() error) error {
 
 type restoreRetriesKey struct{}
 
-// withRestoreRetries is for a restore. If one request gave up, all that the others had
+// WithRestoreRetries is for a restore. If one request gave up, all that the others had
 // downloaded would be lost, and on a slow link that may have taken many minutes.
-func withRestoreRetries(ctx context.Context) context.Context {
+func WithRestoreRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, restoreRetriesKey{}, true)
 }
 
@@ -81,53 +82,10 @@ func (a *Archive) start(group *sync.WaitGroup, job func()) {
 	}
 }
 
-// pipeline runs work on the items in parallel, and passes the results to use in
-// order, on the caller's goroutine, until either fails. It runs ahead of use by
-// at most Parallelism items and, if weigh is not nil, TransferBytes. An item that
-// weighs more than that runs alone.
+// pipeline is [ordered.Run] within Parallelism and TransferBytes.
 func pipeline[I, R any](ctx context.Context, a *Archive, items []I, weigh func(I) int64,
 	work func(context.Context, I) (R, error), use func(R) error) error {
-	type task struct {
-		weight int64
-		done   chan struct{}
-		result R
-		err    error
-	}
-	var (
-		workers sync.WaitGroup
-		tasks   []*task
-		weight  int64
-	)
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	for len(items) > 0 || len(tasks) > 0 {
-		for len(items) > 0 && len(tasks) < a.opts.Parallelism {
-			item, t := items[0], &task{done: make(chan struct{})}
-			if weigh != nil {
-				t.weight = weigh(item)
-			}
-			if len(tasks) > 0 && weight+t.weight > a.opts.TransferBytes {
-				break
-			}
-			items, tasks, weight = items[1:], append(tasks, t), weight+t.weight
-			a.start(&workers, func() {
-				defer close(t.done)
-				t.result, t.err = work(ctx, item)
-			})
-		}
-		t := tasks[0]
-		<-t.done
-		tasks[0], tasks, weight = nil, tasks[1:], weight-t.weight
-		if t.err != nil {
-			return t.err
-		}
-		if err := use(t.result); err != nil {
-			return err
-		}
-	}
-	return nil
+	return ordered.Run(ctx, ordered.Limits{Items: a.opts.Parallelism, Weight: a.opts.TransferBytes}, items, weigh, work, use)
 }
 
 // collect is a pipeline whose results are all kept.
@@ -141,7 +99,7 @@ func collect[I, R any](ctx context.Context, a *Archive, items []I, work func(con
 }
 
 func (a *Archive) putWithRetries(ctx context.Context, name string, data []byte) error {
-	return a.retry(ctx, func() error { return a.put(ctx, name, data) })
+	return a.Retry(ctx, func() error { return a.put(ctx, name, data) })
 }
 
 // freeList holds memory that is done with, so that gigabytes can pass through it

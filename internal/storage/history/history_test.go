@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
@@ -259,7 +260,7 @@ func TestALostChunkIsAnErrorThatNamesIt(t *testing.T) {
 			n.Restart()
 		}
 		err := read(t, n, 11, everything, 10)
-		if damage := new(archive.DamageError); !errors.As(err, &damage) || damage.Object != archive.ChunkName(n.Chunks()[1]) {
+		if damage := new(archive.DamageError); !errors.As(err, &damage) || damage.Object != objname.Chunk(n.Chunks()[1]) {
 			t.Errorf("restart %v: got %v", restart, err)
 		}
 	}
@@ -279,7 +280,7 @@ func TestOldRevisionsCanBeReadAgainOnceTheDamageIsMended(t *testing.T) {
 		}
 		scribble()
 		lost := n.Chunks()[5]
-		object, _, err := n.Bucket.Get(t.Context(), archive.ChunkName(lost))
+		object, _, err := n.Bucket.Get(t.Context(), objname.Chunk(lost))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -290,7 +291,7 @@ func TestOldRevisionsCanBeReadAgainOnceTheDamageIsMended(t *testing.T) {
 		}
 		scribble()
 		time.Sleep(5 * time.Minute)
-		if _, err := n.Bucket.Put(t.Context(), archive.ChunkName(lost), object, bucket.Condition{}); err != nil {
+		if _, err := n.Bucket.Put(t.Context(), objname.Chunk(lost), object, bucket.Condition{}); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(2 * time.Minute)

@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 )
 
 const (
@@ -68,7 +69,7 @@ func Open(ctx context.Context, b bucket.Bucket, o archive.Options) (*Backup, err
 
 // openFor returns the backup of h's cluster in b, which it begins if b is empty.
 func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.Head) (*Backup, error) {
-	err := archive.New(b, o).CheckNoCluster(ctx)
+	err := bootstrap.CheckNoCluster(ctx, archive.New(b, o))
 	for _, name := range []string{spareMarkerName, markerName} {
 		if err == nil {
 			err = newBackup(b, o).put(ctx, name, head.EncodeForBackup(head.Backup{Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas}))

@@ -20,6 +20,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 )
 
 func must[T any](v T, err error) T {
@@ -162,7 +165,7 @@ func (w *world) restore(at archive.RestorePoint) (revision int64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	got, _, err := stretch.Fork(w.Context(), archive.New(memory.New(w.opts.Now), w.opts), at, 8)
+	got, _, err := bootstrap.Fork(w.Context(), stretch.Archive, archive.New(memory.New(w.opts.Now), w.opts), at, 8)
 	if err != nil {
 		return 0, err
 	}
@@ -258,12 +261,12 @@ func TestDamageInTheSourceIsNotCopied(t *testing.T) {
 	w.write(2)
 	w.backUp()
 	w.write(2)
-	w.flip(w.source, archive.SnapshotName(w.snapshot())+"000000")
+	w.flip(w.source, objname.Snapshot(w.snapshot())+"000000")
 	w.backUp() // by the chunks alone
 
 	sound := w.state().Revision()
 	w.write(2)
-	w.flip(w.source, archive.ChunkName(w.head.Chunks[4]))
+	w.flip(w.source, objname.Chunk(w.head.Chunks[4]))
 	if err := w.tryBackup(w.locked(), 0); !isDamage(err) {
 		t.Fatalf("a backup past a damaged chunk ended with %v", err)
 	}
@@ -278,7 +281,7 @@ func TestDamageInTheSourceIsNotCopied(t *testing.T) {
 		t.Fatalf("%d stretches, with damage %v: %v", len(stretches), damaged, err)
 	}
 	for _, s := range stretches {
-		if report := must(s.Verify(t.Context())); len(report.Damaged) > 0 || report.Chunks == 0 {
+		if report := must(verify.Archive(t.Context(), s.Archive)); len(report.Damaged) > 0 || report.Chunks == 0 {
 			t.Errorf("verify found %+v", report)
 		}
 	}
@@ -321,7 +324,7 @@ func TestAnotherHistoryOrClusterIsRefused(t *testing.T) {
 	if err := w.tryBackup(w.target, 0); err == nil || !strings.Contains(err.Error(), "backup of cluster 7") {
 		t.Errorf("a backup of another cluster ended with %v", err)
 	}
-	if err := w.tryBackup(w.source, 0); !errors.Is(err, archive.ErrClusterExists) {
+	if err := w.tryBackup(w.source, 0); !errors.Is(err, bootstrap.ErrClusterExists) {
 		t.Errorf("a backup onto a cluster ended with %v", err)
 	}
 	w.states = truth
@@ -420,7 +423,7 @@ func TestItKeepsItsOwnPeriodAndDeletesTheRest(t *testing.T) {
 	if err := w.tryBackup(w.target, 25*time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	w.flip(w.target, dataPrefix+archive.SnapshotName(w.head.Snapshots[11])+"meta")
+	w.flip(w.target, dataPrefix+objname.Snapshot(w.head.Snapshots[11])+"meta")
 	w.wantRestore(archive.RestorePoint{}, w.state().Revision())
 }
 
@@ -435,7 +438,7 @@ func TestTheLagCountsFromWhenItLastHadEverything(t *testing.T) {
 		t.Errorf("a fresh backup lags by %v: %v", c.lagSeconds(), err)
 	}
 	w.write(2)
-	w.flip(w.source, archive.ChunkName(w.head.Chunks[2]))
+	w.flip(w.source, objname.Chunk(w.head.Chunks[2]))
 	if err := c.Once(t.Context()); err == nil || c.lagSeconds() != 120 || must(w.newCopier(w.target)).lagSeconds() != 120 {
 		t.Errorf("a backup that is stuck lags by %v: %v", c.lagSeconds(), err)
 	}

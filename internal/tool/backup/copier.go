@@ -14,6 +14,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 // damagePause is how long a damaged object of the source's is left alone. Its cluster may have mended it by then.
@@ -164,7 +166,7 @@ func (c *Copier) part(ctx context.Context, reason error) error {
 // bestBase returns the source's newest that is not known to be damaged, or else its newest. The caller holds mu.
 func (c *Copier) bestBase() head.Snapshot {
 	for _, s := range slices.Backward(c.head.Snapshots) {
-		if _, damaged := c.damage[archive.SnapshotName(s)]; !damaged {
+		if _, damaged := c.damage[objname.Snapshot(s)]; !damaged {
 			return s
 		}
 	}
@@ -200,7 +202,7 @@ func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
 	var damaged error
 	c.mu.Lock()
 	chunks = slices.DeleteFunc(chunks, func(chunk head.Chunk) bool {
-		name := archive.ChunkName(chunk)
+		name := objname.Chunk(chunk)
 		if d, known := c.damage[name]; known {
 			damaged = d.error
 			return true
@@ -213,7 +215,7 @@ func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil {
-			damaged, c.damage[archive.ChunkName(chunk)] = err, damage{err, c.now()}
+			damaged, c.damage[objname.Chunk(chunk)] = err, damage{err, c.now()}
 		} else {
 			c.catalog.addChunk(archive.ListedChunk(chunk))
 		}
@@ -231,7 +233,7 @@ func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
 func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 	c.mu.Lock()
 	s := c.bestBase()
-	known := c.damage[archive.SnapshotName(s)].error
+	known := c.damage[objname.Snapshot(s)].error
 	needless := s.At.Index == 0 || slices.ContainsFunc(c.catalog.bases, func(b base) bool { return b.At.Index >= s.At.Index })
 	c.mu.Unlock()
 	if needless {
@@ -243,7 +245,7 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 
 	var had []bucket.Object
 	err := c.source.Retry(ctx, func() (err error) {
-		had, err = view{backup: c.backup.bucket}.List(ctx, archive.SnapshotName(s))
+		had, err = view{backup: c.backup.bucket}.List(ctx, objname.Snapshot(s))
 		return err
 	})
 	if err == nil {
@@ -257,7 +259,7 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 	if err == nil {
 		c.catalog.addBase(base{s, c.now()})
 	} else if isDamage(err) {
-		c.damage[archive.SnapshotName(s)] = damage{err, c.now()}
+		c.damage[objname.Snapshot(s)] = damage{err, c.now()}
 	}
 	return err == nil, err
 }
@@ -266,7 +268,7 @@ func isDamage(err error) bool { return errors.As(err, new(*archive.DamageError))
 
 // copyLedger notes which revisions the source's restores may use, so that one from the backup keeps clear of them.
 func (c *Copier) copyLedger(ctx context.Context) error {
-	given, err := c.source.RevisionsGivenOut(ctx)
+	given, err := revisions.GivenOut(ctx, c.source)
 	if err != nil || given == 0 {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 )
 
@@ -94,7 +95,7 @@ func (m *mover) begin(ctx context.Context) error {
 		return fmt.Errorf("etcd: %w", err)
 	}
 	m.source = now.ClusterId
-	if err := m.Archive.CheckNoCluster(ctx); errors.Is(err, archive.ErrClusterExists) {
+	if err := bootstrap.CheckNoCluster(ctx, m.Archive); errors.Is(err, bootstrap.ErrClusterExists) {
 		h, err := m.Archive.ExistingHead(ctx)
 		m.cluster = h.Cluster
 		return err
@@ -105,7 +106,7 @@ func (m *mover) begin(ctx context.Context) error {
 	m.feed, m.cluster = m.startFeed(ctx, now.Revision), m.First.Cluster
 	return m.withSnapshot(ctx, func(snapshot io.Reader) error {
 		return etcdsnap.ReadLive(ctx, snapshot, m.source, etcdsnap.ReadOptions{Logger: m.Logger}, func(state *store.State, history etcdsnap.History) error {
-			h, err := m.Archive.ImportHistory(ctx, m.First, state, history)
+			h, err := bootstrap.ImportHistory(ctx, m.Archive, m.First, state, history)
 			if err == nil {
 				m.Logger.Info("copied; start the nodes now", "cluster", fmt.Sprintf("%x", h.Cluster), "revision", h.Tip.Revision)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // printBytes bounds the values of a snapshot that are in memory at once.
@@ -68,7 +69,7 @@ func (in *Inspector) Chunk(ctx context.Context, which string) error {
 	}
 	revision, _ := strconv.ParseInt(which, 10, 64)
 	i := slices.IndexFunc(chunks, func(c head.Chunk) bool {
-		return archive.ChunkName(c) == which || c.After.Revision < revision && revision <= c.Last.Revision
+		return objname.Chunk(c) == which || c.After.Revision < revision && revision <= c.Last.Revision
 	})
 	if i < 0 {
 		return fmt.Errorf("no live chunk has the name or revision %q", which)
@@ -103,7 +104,7 @@ func (in *Inspector) Snapshot(ctx context.Context, which string) error {
 		snapshots = slices.Concat([]head.Snapshot{before}, snapshots)
 	}
 	for _, s := range slices.Backward(snapshots) {
-		if archive.SnapshotName(s) != strings.TrimSuffix(which, "/")+"/" && s.At.Revision > revision {
+		if objname.Snapshot(s) != strings.TrimSuffix(which, "/")+"/" && s.At.Revision > revision {
 			continue
 		}
 		state, err := in.archive.LoadSnapshot(ctx, s)
@@ -150,7 +151,7 @@ func (in *Inspector) printChunk(c head.Chunk) {
 		where = ", inside the head"
 	}
 	fmt.Fprintf(in.out, "%s: after revision %d through %d, %s, %d bytes%s\n",
-		archive.ChunkName(c), c.After.Revision, c.Last.Revision, timestamp(c.Wall), c.Bytes, where)
+		objname.Chunk(c), c.After.Revision, c.Last.Revision, timestamp(c.Wall), c.Bytes, where)
 }
 
 func (in *Inspector) printSnapshot(s head.Snapshot) {
@@ -161,7 +162,7 @@ func (in *Inspector) printSnapshot(s head.Snapshot) {
 		partial = ", the outline of a snapshot that is being written"
 	}
 	fmt.Fprintf(in.out, "%s: revision %d, %s, %d bytes of keys and values in %d parts%s\n",
-		archive.SnapshotName(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts, partial)
+		objname.Snapshot(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts, partial)
 }
 
 func (in *Inspector) printEntry(e *entry.Entry) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	"github.com/cairn-kv/cairn/internal/tool/inspect"
 )
 
@@ -27,7 +28,7 @@ func TestASnapshotsLargeValuesArePrintedOnlyIfAskedFor(t *testing.T) {
 	state, err := seed.State()
 	check(err)
 	a := archive.New(memory.New(time.Now), archive.Options{})
-	_, err = a.Bootstrap(t.Context(), head.Head{Cluster: 1, Lease: time.Second, Replicas: 1, Quorum: 1}, state, entry.Body{})
+	_, err = bootstrap.Found(t.Context(), a, head.Head{Cluster: 1, Lease: time.Second, Replicas: 1, Quorum: 1}, state, entry.Body{})
 	check(err)
 
 	for _, values := range []bool{false, true} {

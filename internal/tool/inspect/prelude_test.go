@@ -10,6 +10,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 func TestThePreludesSnapshotCanBeInspected(t *testing.T) {
@@ -23,10 +25,10 @@ func TestThePreludesSnapshotCanBeInspected(t *testing.T) {
 	state, err := seed.State()
 	check(err)
 	a := archive.New(memory.New(time.Now), archive.Options{})
-	_, err = a.Bootstrap(t.Context(), head.Head{Cluster: 1, Lease: time.Second, Replicas: 1, Quorum: 1}, state, entry.Body{})
+	_, err = bootstrap.Found(t.Context(), a, head.Head{Cluster: 1, Lease: time.Second, Replicas: 1, Quorum: 1}, state, entry.Body{})
 	check(err)
 	in, err := New(t.Context(), a, io.Discard, false)
 	check(err)
 	in.head.Prelude.Snapshot, in.head.Snapshots = in.head.Snapshots[0], nil
-	check(in.Snapshot(t.Context(), archive.SnapshotName(in.head.Prelude.Snapshot)))
+	check(in.Snapshot(t.Context(), objname.Snapshot(in.head.Prelude.Snapshot)))
 }

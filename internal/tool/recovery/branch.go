@@ -8,7 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
 // After a sound head, a recovery picks a log as a takeover does: the one that ends highest, of those that
@@ -22,16 +22,16 @@ var ErrOutranked = errors.New("the log that ends highest lacks entries that anot
 
 // A choice is the tail that is kept, and what is passed over for it.
 type choice struct {
-	kept archive.Tail
+	kept rebuild.Tail
 	// dropped has the longest of each other branch that has more than opening entries.
-	dropped []archive.Tail
+	dropped []rebuild.Tail
 	epoch   entry.Epoch // the highest in any tail
 }
 
-func choose(h *head.Head, tails []archive.Tail) choice {
-	c := choice{kept: archive.Tail{After: h.Tip}}
+func choose(h *head.Head, tails []rebuild.Tail) choice {
+	c := choice{kept: rebuild.Tail{After: h.Tip}}
 	// Of equal tails the one from the chunks goes first, since it needs no node.
-	slices.SortFunc(tails, func(x, y archive.Tail) int { return cmp.Or(y.Last().Compare(x.Last()), cmp.Compare(x.From, y.From)) })
+	slices.SortFunc(tails, func(x, y rebuild.Tail) int { return cmp.Or(y.Last().Compare(x.Last()), cmp.Compare(x.From, y.From)) })
 	for _, t := range tails {
 		c.epoch = max(c.epoch, t.Last().Epoch)
 		if t := withoutOpenings(t, h.LastEpoch()); outranks(t, c.kept) {
@@ -40,7 +40,7 @@ func choose(h *head.Head, tails []archive.Tail) choice {
 	}
 	for _, t := range tails {
 		t = withoutOpenings(t, 0)
-		covers := func(other archive.Tail) bool { return other.Holds(t.Last()) }
+		covers := func(other rebuild.Tail) bool { return other.Holds(t.Last()) }
 		if !covers(c.kept) && !slices.ContainsFunc(c.dropped, covers) {
 			c.dropped = append(c.dropped, t)
 		}
@@ -62,7 +62,7 @@ func (c *choice) check() error {
 	return nil
 }
 
-func outranks(t, other archive.Tail) bool {
+func outranks(t, other rebuild.Tail) bool {
 	if t.Last().Epoch == other.Last().Epoch && onlyOpens(t) != onlyOpens(other) {
 		return onlyOpens(other)
 	}
@@ -70,7 +70,7 @@ func outranks(t, other archive.Tail) bool {
 }
 
 // withoutOpenings returns t without the entries at its end that only open an epoch after that one.
-func withoutOpenings(t archive.Tail, after entry.Epoch) archive.Tail {
+func withoutOpenings(t rebuild.Tail, after entry.Epoch) rebuild.Tail {
 	for onlyOpens(t) && t.Last().Epoch > after {
 		t.Entries = t.Entries[:len(t.Entries)-1]
 	}
@@ -78,7 +78,7 @@ func withoutOpenings(t archive.Tail, after entry.Epoch) archive.Tail {
 }
 
 // onlyOpens reports whether t's last entry is the first of its epoch, and does nothing.
-func onlyOpens(t archive.Tail) bool {
+func onlyOpens(t rebuild.Tail) bool {
 	n := len(t.Entries)
 	if n == 0 {
 		return false

@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
 var (
@@ -59,7 +60,7 @@ type Plan struct {
 	choice
 	// If the head is not the newest, loss says why, and survivors stand in for it.
 	loss      error
-	survivors archive.Survivors
+	survivors rebuild.Survivors
 }
 
 // NewPlan waits until the leader lease has surely lapsed, and then gathers the best history that survives.
@@ -107,21 +108,21 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 // findHistory goes on from the head if that is sound, and otherwise follows the checksum chain through the objects.
 func (p *Plan) findHistory(ctx context.Context) error {
 	if p.loss == nil {
-		m, err := p.archive.WithBacklog(ctx, &p.head.Head, p.roll.logs)
+		m, err := rebuild.WithBacklog(ctx, p.archive, &p.head.Head, p.roll.logs)
 		if err != nil {
 			return err
 		}
 		p.backed = p.head
 		p.backed.Manifest = m
-		tails, err := p.archive.Tails(ctx, &p.backed.Head, p.roll.logs)
+		tails, err := rebuild.Tails(ctx, p.archive, &p.backed.Head, p.roll.logs)
 		p.choice = choose(&p.backed.Head, tails)
 		return err
 	}
-	s, err := p.archive.FindSurvivors(ctx, p.cluster, p.head)
+	s, err := rebuild.FindSurvivors(ctx, p.archive, p.cluster, p.head)
 	if err != nil {
 		return fmt.Errorf("%w, and %w%s", p.loss, err, p.adviceAfter(err))
 	}
-	p.survivors, p.kept = *s, archive.Tail{After: s.Manifest.Tip, Entries: s.Tail, From: s.TailFrom}
+	p.survivors, p.kept = *s, rebuild.Tail{After: s.Manifest.Tip, Entries: s.Tail, From: s.TailFrom}
 	p.roll.logs, p.roll.objects, p.roll.epoch = s.Logs, s.Manifest.Tip, s.Last.Epoch
 	return nil
 }
@@ -173,11 +174,11 @@ func (p *Plan) Apply(ctx context.Context) (head.Head, error) {
 	}
 	if p.loss != nil {
 		defaults := protocol.DefaultConfig()
-		return p.archive.Rebuild(ctx, &p.survivors, defaults.Bootstrap(p.cluster, 0))
+		return rebuild.Head(ctx, p.archive, &p.survivors, defaults.Bootstrap(p.cluster, 0))
 	}
 	over := p.backed
 	over.Epoch = max(over.Epoch, p.epoch) // the recovery must outrank a log that was passed over too
-	h, err := p.archive.Recover(ctx, over, p.kept.Entries)
+	h, err := rebuild.Recover(ctx, p.archive, over, p.kept.Entries)
 	if errors.As(err, new(*archive.DamageError)) {
 		err = fmt.Errorf("%w: %w.\n%s", ErrLastCopy, err, damageAdvice)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
 // A ruin is a bucket without a head, into which a test puts what a cluster has left.
@@ -213,7 +214,7 @@ func TestAPlanWithAGapDoesNotSayThatItKeepsAllThatWasConfirmed(t *testing.T) {
 // The operator thought better of the first rebuild, and put the head back before any node had started.
 func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
 	var want entry.Position
-	rebuild := func(r *ruin) (h head.Head) {
+	rebuildHead := func(r *ruin) (h head.Head) {
 		r.write(true)
 		r.haltBoth()
 		p, err := r.survey(Options{})
@@ -223,7 +224,7 @@ func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
 		return h
 	}
 	follow := func(r *ruin) {
-		h := rebuild(r)
+		h := rebuildHead(r)
 		var err error
 		r.state, _, err = r.archive.Restore(r.Context(), nil)
 		r.must(err)
@@ -232,7 +233,7 @@ func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
 	}
 	eachRuin(t, map[string]func(*ruin){
 		"nobody has": func(r *ruin) {
-			rebuild(r)
+			rebuildHead(r)
 			r.takeOver()
 			r.write(true)
 			r.write(false)
@@ -250,7 +251,7 @@ func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
 			want = r.mark.Tip
 		},
 	}, func(r *ruin) {
-		remains, err := r.archive.FindSurvivors(r.Context(), r.mark.Cluster, head.Version{})
+		remains, err := rebuild.FindSurvivors(r.Context(), r.archive, r.mark.Cluster, head.Version{})
 		if r.must(err); remains.Last != want {
 			r.Errorf("it keeps %v, not %v", remains.Last, want)
 		}

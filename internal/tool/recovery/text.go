@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
 // String tells an operator what would be kept, and what may be lost.
@@ -88,7 +88,7 @@ func (p *Plan) describeLosses(s *strings.Builder) {
 	}
 }
 
-func sourceText(t archive.Tail) string {
+func sourceText(t rebuild.Tail) string {
 	if t.From == "" {
 		return "chunks that no head names"
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/spool"
 )
 
 const (
@@ -49,7 +50,7 @@ func (c change) verb() string {
 type Plan struct {
 	live    *clientv3.Client
 	past    *store.State
-	values  *archive.Spool
+	values  *spool.File
 	changes []change // in the order of their keys
 	expired []change // are left out, since their key leases have ended
 }
@@ -91,7 +92,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 			wanted = append(wanted, c.past)
 		}
 	}
-	p.values, err = a.SpoolValues(ctx, v.Manifest, wanted)
+	p.values, err = spool.Values(ctx, a, v.Manifest, wanted)
 	return p, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
@@ -328,13 +329,13 @@ func (n *Node) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 
 // Lose deletes a chunk, whatever the head says.
 func (n *Node) Lose(c head.Chunk) {
-	if err := n.Bucket.Delete(n.t.Context(), archive.ChunkName(c)); err != nil {
+	if err := n.Bucket.Delete(n.t.Context(), objname.Chunk(c)); err != nil {
 		n.t.Fatal(err)
 	}
 }
 
 // Rot has every read of a chunk return wrong bytes, though a listing shows it as it was.
-func (n *Node) Rot(c head.Chunk) { n.Bucket.rotten.Store(archive.ChunkName(c), nil) }
+func (n *Node) Rot(c head.Chunk) { n.Bucket.rotten.Store(objname.Chunk(c), nil) }
 
 // A Bucket counts the ranged reads of the one that it wraps, and can disturb them.
 type Bucket struct {

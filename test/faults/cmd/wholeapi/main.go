@@ -30,7 +30,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
@@ -142,7 +142,7 @@ func (r *run) strike(ctx context.Context, rng *rand.Rand) {
 		must(0, victim.WipeDisk())
 	case "rot-snapshot":
 		if snapshots := must(r.Head(ctx)).Snapshots; len(snapshots) > 0 {
-			name := archive.SnapshotName(snapshots[len(snapshots)-1]) + []string{"meta", "000000"}[rng.IntN(2)]
+			name := objname.Snapshot(snapshots[len(snapshots)-1]) + []string{"meta", "000000"}[rng.IntN(2)]
 			if b, err := os.ReadFile(r.ObjectPath(name)); err == nil && !slices.Contains(r.damaged, name) {
 				b[len(b)/2] ^= 1
 				must(0, os.WriteFile(r.ObjectPath(name), b, 0o600))

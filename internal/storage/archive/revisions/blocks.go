@@ -1,4 +1,5 @@
-package archive
+// Package revisions gives out blocks of revisions, so that related histories never share one.
+package revisions
 
 import (
 	"cmp"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // A restore, a recovery and a move in or out each start a history that another's watchers may come to,
@@ -83,10 +85,10 @@ func leaveRoom(l *head.Ledger, revision int64) *head.Block {
 	return own
 }
 
-// jumpPast gives this cluster a new block, beyond all that its history can have reached
+// JumpPast gives this cluster a new block, beyond all that its history can have reached
 // after highest, and returns the jump to it.
-func (a *Archive) jumpPast(ctx context.Context, highest int64) (jump entry.Body, err error) {
-	err = a.claim(ctx, func(l *head.Ledger) {
+func JumpPast(ctx context.Context, a *archive.Archive, highest int64) (jump entry.Body, err error) {
+	err = claim(ctx, a, func(l *head.Ledger) {
 		old := leaveRoom(l, highest)
 		block := give(l, min(old.End-old.Start, largeBlock))
 		l.Own, jump.JumpTo = append(l.Own, block), block.Start
@@ -94,22 +96,22 @@ func (a *Archive) jumpPast(ctx context.Context, highest int64) (jump entry.Body,
 	return jump, err
 }
 
-// jumpForFork gives a block to a restore, in to, of this cluster, which has reached highest.
-func (a *Archive) jumpForFork(ctx context.Context, to *Archive, highest int64) (entry.Body, error) {
+// JumpForFork gives a block to a restore, in to, of this cluster, which has reached highest.
+func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, highest int64) (entry.Body, error) {
 	var fork head.Ledger
-	if err := a.claim(ctx, func(l *head.Ledger) {
+	if err := claim(ctx, a, func(l *head.Ledger) {
 		leaveRoom(l, highest)
 		block := give(l, smallBlock)
-		fork = head.Ledger{Family: l.Family, Home: cmp.Or(l.Home, a.opts.URL), Next: block.End, Own: []head.Block{block}}
+		fork = head.Ledger{Family: l.Family, Home: cmp.Or(l.Home, a.Options().URL), Next: block.End, Own: []head.Block{block}}
 	}); ctx.Err() != nil {
 		return entry.Body{}, ctx.Err()
 	} else if err != nil {
-		a.opts.Logger.Warn("the source can only be read; "+byChance, "error", err)
+		a.Options().Logger.Warn("the source can only be read; "+byChance, "error", err)
 		start := unclaimed(max(fork.Next, highest))
 		fork = head.Ledger{}
 		ownBlock(&fork, start)
 	}
-	return entry.Body{JumpTo: fork.Own[0].Start}, to.updateLedger(ctx, to.bucket, func(l *head.Ledger) error {
+	return entry.Body{JumpTo: fork.Own[0].Start}, updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
 		if l.IsHome() && l.Family == fork.Family { // it has come back to the family's first prefix
 			l.Own, l.Files = fork.Own, head.Block{}
 		} else {
@@ -124,14 +126,14 @@ func unclaimed(highest int64) int64 { return highest + largeBlock + rand.Int64N(
 
 // FileRevision returns the revision at which etcd is to go on from a snapshot of this cluster, which
 // has reached highest. It changes nothing in the bucket if readOnly.
-func (a *Archive) FileRevision(ctx context.Context, highest int64, readOnly bool) (revision int64) {
+func FileRevision(ctx context.Context, a *archive.Archive, highest int64, readOnly bool) (revision int64) {
 	ctx, cancel := context.WithTimeout(ctx, fileClaimTimeout)
 	defer cancel()
 	if readOnly {
-		l, _, _ := a.readLedger(ctx, a.bucket) // without it, highest is all that is known
+		l, _, _ := readLedger(ctx, a, a.Bucket()) // without it, highest is all that is known
 		return unclaimed(max(l.Next, highest))
 	}
-	if err := a.claim(ctx, func(l *head.Ledger) {
+	if err := claim(ctx, a, func(l *head.Ledger) {
 		own := leaveRoom(l, highest)
 		if size := max(smallBlock, sizeFor(own, highest)/10); l.Files.Start < own.End || l.Files.End-l.Files.Start < size/2 {
 			l.Files = give(l, size)
@@ -139,15 +141,15 @@ func (a *Archive) FileRevision(ctx context.Context, highest int64, readOnly bool
 		revision = l.Files.Start
 		l.Files.Start += fileStep
 	}); err != nil {
-		a.opts.Logger.Warn("a snapshot's revision could not be recorded; "+byChance, "error", err)
+		a.Options().Logger.Warn("a snapshot's revision could not be recorded; "+byChance, "error", err)
 		return unclaimed(max(revision, highest))
 	}
 	return revision
 }
 
-// A BlockKeeper keeps one leader's history within its blocks. It has one caller at a time.
-type BlockKeeper struct {
-	Archive *Archive
+// A Keeper keeps one leader's history within its blocks. It has one caller at a time.
+type Keeper struct {
+	Archive *archive.Archive
 	// Jump commits an entry that skips ahead to a revision, and compacts all before it.
 	Jump func(ctx context.Context, revision int64) error
 
@@ -156,7 +158,7 @@ type BlockKeeper struct {
 }
 
 // Step must be called every few seconds with the committed revision. It seldom makes a request.
-func (k *BlockKeeper) Step(ctx context.Context, revision int64) error {
+func (k *Keeper) Step(ctx context.Context, revision int64) error {
 	a := k.Archive
 	if revision < k.target {
 		return k.Jump(ctx, k.target)
@@ -164,7 +166,7 @@ func (k *BlockKeeper) Step(ctx context.Context, revision int64) error {
 	if revision < max(k.safeUntil, largeBlock-blockReserve) {
 		return nil
 	}
-	l, _, err := a.readLedger(ctx, a.bucket)
+	l, _, err := readLedger(ctx, a, a.Bucket())
 	switch own := l.BlockOf(revision); {
 	case err != nil:
 		return err
@@ -176,10 +178,10 @@ func (k *BlockKeeper) Step(ctx context.Context, revision int64) error {
 		return nil
 	}
 	var target int64
-	if err := a.claim(ctx, func(l *head.Ledger) { target = outgrow(l, revision) }); err != nil || target == 0 {
+	if err := claim(ctx, a, func(l *head.Ledger) { target = outgrow(l, revision) }); err != nil || target == 0 {
 		return err
 	}
-	a.opts.Logger.Warn("the cluster has used up its block of revisions, and jumps past those of its restores; watchers must list again", "from", revision, "to", target)
+	a.Options().Logger.Warn("the cluster has used up its block of revisions, and jumps past those of its restores; watchers must list again", "from", revision, "to", target)
 	k.target = target
 	return k.Jump(ctx, target)
 }

@@ -1,4 +1,4 @@
-package archive
+package identity_test
 
 import (
 	"context"
@@ -8,6 +8,9 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 )
 
 const (
@@ -22,21 +25,20 @@ func (h *home) withCopies() places {
 	return places{homeURL: h.store, besideURL: h.copyTo(h.newStore(), ""), elsewhereURL: h.copyTo(h.newStore(), "")}
 }
 
-func (p places) open(url string) *Archive {
-	a := openAt(p[url], url)
-	a.opts.Open = func(_ context.Context, url string) (bucket.Bucket, error) {
+func (p places) open(url string) *archive.Archive {
+	open := func(_ context.Context, url string) (bucket.Bucket, error) {
 		if p[url] == nil {
 			return nil, bucket.ErrNoBucket
 		}
 		return repeatedPuts{p[url]}, nil
 	}
-	return a
+	return Reopen(openAt(p[url], url), func(o *archive.Options) { o.Open = open })
 }
 
 func (p places) requireOnlyHome(t *testing.T, home string) {
 	t.Helper()
 	for url := range p {
-		if _, err := p.open(url).EnsureIdentity(t.Context(), homeCluster); (err == nil) != (url == home) || err != nil && !errors.Is(err, ErrCopy) {
+		if _, err := Ensure(t.Context(), p.open(url), homeCluster); (err == nil) != (url == home) || err != nil && !errors.Is(err, ErrCopy) {
 			t.Errorf("while the home is %s, a node at %s gets %v", home, url, err)
 		}
 	}
@@ -49,7 +51,7 @@ func TestAClusterHasOneHomeAfterAMoveAndAfterMovingBack(t *testing.T) {
 	} {
 		p := newHome(t).withCopies()
 		for _, move := range moves {
-			must(p.open(move.to).Adopt(t.Context(), move.from))
+			Must(Adopt(t.Context(), p.open(move.to), move.from))
 			p.requireOnlyHome(t, move.to)
 		}
 	}
@@ -57,26 +59,26 @@ func TestAClusterHasOneHomeAfterAMoveAndAfterMovingBack(t *testing.T) {
 
 func TestAnOriginalInAnotherStoreCanBeClosedAfterwards(t *testing.T) {
 	p := newHome(t).withCopies()
-	if done := must(p.open(elsewhereURL).Adopt(t.Context(), "")); !done.Adopted || done.Closed != "" {
+	if done := Must(Adopt(t.Context(), p.open(elsewhereURL), "")); !done.Adopted || done.Closed != "" {
 		t.Errorf("without its URL: %+v", done)
 	}
-	must(p.open(elsewhereURL).Adopt(t.Context(), homeURL))
+	Must(Adopt(t.Context(), p.open(elsewhereURL), homeURL))
 	p.requireOnlyHome(t, elsewhereURL)
 }
 
 func TestAnAdoptionThatWasInterruptedLeavesNoHomeAndCanBeRepeated(t *testing.T) {
 	p := newHome(t).withCopies()
 	a := p.open(besideURL)
-	must(a.closeOriginal(t.Context(), homeURL, new(must(a.CurrentHead(t.Context())).Head)))
+	Must(CloseOriginal(t.Context(), a, homeURL, new(Must(a.CurrentHead(t.Context())).Head)))
 	p.requireOnlyHome(t, "nowhere")
-	must(a.Adopt(t.Context(), ""))
+	Must(Adopt(t.Context(), a, ""))
 	p.requireOnlyHome(t, besideURL)
 }
 
 func TestASecondCopyIsNotAdoptedOnceTheClusterHasMovedToTheFirst(t *testing.T) {
 	p := newHome(t).withCopies()
-	must(p.open(elsewhereURL).Adopt(t.Context(), homeURL))
-	if _, err := p.open(besideURL).Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+	Must(Adopt(t.Context(), p.open(elsewhereURL), homeURL))
+	if _, err := Adopt(t.Context(), p.open(besideURL), ""); !errors.Is(err, ErrOriginalInUse) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, elsewhereURL)
@@ -86,18 +88,18 @@ func TestACopyIsNotAdoptedWhileItsOriginalRunsOrIsAhead(t *testing.T) {
 	p := newHome(t).withCopies()
 	original, a := p.open(homeURL), p.open(besideURL)
 	write := func(ctx context.Context, _ time.Duration) error {
-		v := must(original.CurrentHead(ctx))
+		v := Must(original.CurrentHead(ctx))
 		v.Counter++
 		_, err := original.PutHead(ctx, v.Head, v.ETag)
 		return err
 	}
-	a.opts.Sleep = write
-	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+	a = Reopen(a, func(o *archive.Options) { o.Sleep = write })
+	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, ErrOriginalInUse) {
 		t.Errorf("while it runs: %v", err)
 	}
-	behind := must(a.CurrentHead(t.Context())).Head
+	behind := Must(a.CurrentHead(t.Context())).Head
 	behind.Tip.Revision--
-	if _, err := p.open(besideURL).closeOriginal(t.Context(), homeURL, &behind); !errors.Is(err, ErrOriginalInUse) {
+	if _, err := CloseOriginal(t.Context(), p.open(besideURL), homeURL, &behind); !errors.Is(err, ErrOriginalInUse) {
 		t.Errorf("when it is ahead: %v", err)
 	}
 	p.requireOnlyHome(t, homeURL)
@@ -108,7 +110,7 @@ func TestNothingIsAdoptedOrClosedIfTheOriginalIsMistypedOrIsTheBucketItself(t *t
 	p := h.withCopies()
 	p["s3://bucket/empty"] = h.newStore()
 	for _, move := range [][2]string{{besideURL, "s3://typo"}, {besideURL, "s3://bucket/empty"}, {besideURL, besideURL}, {homeURL, homeURL}} {
-		if done, err := p.open(move[0]).Adopt(t.Context(), move[1]); err == nil {
+		if done, err := Adopt(t.Context(), p.open(move[0]), move[1]); err == nil {
 			t.Errorf("to %s from %s: %+v", move[0], move[1], done)
 		}
 	}
@@ -119,12 +121,12 @@ func TestNothingIsAdoptedOrClosedIfTheOriginalIsMistypedOrIsTheBucketItself(t *t
 func TestACopyIsNotAdoptedWhileItsOriginalMayBeWritingWithoutTheBucket(t *testing.T) {
 	h := newHome(t)
 	original := openAt(h.store, homeURL)
-	v := must(original.CurrentHead(t.Context()))
+	v := Must(original.CurrentHead(t.Context()))
 	v.Counter, v.Released, v.Keep.OutageLease = v.Counter+1, false, time.Hour
 	v.Voters = head.Voters{{Name: "a", Incarnation: 1}, {Name: "b", Incarnation: 2}}
-	must(original.PutHead(t.Context(), v.Head, v.ETag))
+	Must(original.PutHead(t.Context(), v.Head, v.ETag))
 	p := h.withCopies()
-	if _, err := p.open(besideURL).Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+	if _, err := Adopt(t.Context(), p.open(besideURL), ""); !errors.Is(err, ErrOriginalInUse) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, homeURL)
@@ -132,9 +134,9 @@ func TestACopyIsNotAdoptedWhileItsOriginalMayBeWritingWithoutTheBucket(t *testin
 
 func TestALeaderDoesNotReopenAnOriginalThatWasClosed(t *testing.T) {
 	p := newHome(t).withCopies()
-	id := must(p.open(homeURL).Identity(t.Context(), homeCluster))
-	must(p.open(besideURL).Adopt(t.Context(), ""))
-	if err := p.open(homeURL).MendIdentity(t.Context(), homeCluster, id); !errors.Is(err, ErrCopy) {
+	id := Must(Read(t.Context(), p.open(homeURL), homeCluster))
+	Must(Adopt(t.Context(), p.open(besideURL), ""))
+	if err := Mend(t.Context(), p.open(homeURL), homeCluster, id); !errors.Is(err, ErrCopy) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, besideURL)

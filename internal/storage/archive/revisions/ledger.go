@@ -1,4 +1,4 @@
-package archive
+package revisions
 
 import (
 	"context"
@@ -10,15 +10,15 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-const ledgerName = "revisions"
-
 // readLedger returns the zero Ledger if there is none, or if it is damaged.
-func (a *Archive) readLedger(ctx context.Context, b bucket.Bucket) (l head.Ledger, etag string, err error) {
+func readLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket) (l head.Ledger, etag string, err error) {
 	var data []byte
-	err = a.retry(ctx, func() (err error) {
-		data, etag, err = b.Get(ctx, ledgerName)
+	err = a.Retry(ctx, func() (err error) {
+		data, etag, err = b.Get(ctx, objname.Ledger)
 		return err
 	})
 	if err == nil {
@@ -26,7 +26,7 @@ func (a *Archive) readLedger(ctx context.Context, b bucket.Bucket) (l head.Ledge
 	}
 	switch {
 	case errors.Is(err, codec.ErrCorrupt):
-		a.opts.Logger.Warn("the ledger of revisions is damaged, and counts as missing", "object", ledgerName, "error", err)
+		a.Options().Logger.Warn("the ledger of revisions is damaged, and counts as missing", "object", objname.Ledger, "error", err)
 	case err != nil && !errors.Is(err, bucket.ErrNotFound):
 		return l, "", fmt.Errorf("read the ledger of revisions: %w", err)
 	}
@@ -35,17 +35,17 @@ func (a *Archive) readLedger(ctx context.Context, b bucket.Bucket) (l head.Ledge
 
 // updateLedger changes b's ledger by a conditional put, and starts again if another came first.
 // A put whose reply was lost looks the same, which only leaves a block unused.
-func (a *Archive) updateLedger(ctx context.Context, b bucket.Bucket, change func(*head.Ledger) error) error {
+func updateLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket, change func(*head.Ledger) error) error {
 	for {
-		l, etag, err := a.readLedger(ctx, b)
+		l, etag, err := readLedger(ctx, a, b)
 		if err != nil {
 			return err
 		}
 		if err := change(&l); err != nil {
 			return err
 		}
-		switch err := a.retry(ctx, func() error {
-			_, err := b.Put(ctx, ledgerName, l.Encode(), bucket.Condition{Absent: etag == "", ETag: etag})
+		switch err := a.Retry(ctx, func() error {
+			_, err := b.Put(ctx, objname.Ledger, l.Encode(), bucket.Condition{Absent: etag == "", ETag: etag})
 			return err
 		}); {
 		case err == nil:
@@ -58,17 +58,17 @@ func (a *Archive) updateLedger(ctx context.Context, b bucket.Bucket, change func
 
 // claim calls take, perhaps several times, on this cluster's ledger with its family's Next. It
 // records what the last call did: first at the family's home, and then here.
-func (a *Archive) claim(ctx context.Context, take func(*head.Ledger)) error {
-	return a.updateLedger(ctx, a.bucket, func(l *head.Ledger) error {
+func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) error {
+	return updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
 		if l.Family == 0 {
 			l.Family = newFamily()
 		}
 		if l.Home != "" {
-			err := a.claimAtHome(ctx, l, take)
+			err := claimAtHome(ctx, a, l, take)
 			if err == nil || ctx.Err() != nil {
 				return err
 			}
-			a.opts.Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", l.Home, "error", err)
+			a.Options().Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", l.Home, "error", err)
 			withdraw(l)
 		}
 		take(l)
@@ -77,16 +77,16 @@ func (a *Archive) claim(ctx context.Context, take func(*head.Ledger)) error {
 }
 
 // claimAtHome changes l only if it succeeds.
-func (a *Archive) claimAtHome(ctx context.Context, l *head.Ledger, take func(*head.Ledger)) error {
-	if a.opts.Open == nil {
+func claimAtHome(ctx context.Context, a *archive.Archive, l *head.Ledger, take func(*head.Ledger)) error {
+	if a.Options().Open == nil {
 		return errors.ErrUnsupported
 	}
-	b, err := a.opts.Open(ctx, l.Home)
+	b, err := a.Options().Open(ctx, l.Home)
 	if err != nil {
 		return err
 	}
 	var taken head.Ledger
-	if err := a.updateLedger(ctx, b, func(home *head.Ledger) error {
+	if err := updateLedger(ctx, a, b, func(home *head.Ledger) error {
 		if home.Family != l.Family || home.Home != "" {
 			return errors.New("its ledger is gone")
 		}
@@ -103,3 +103,9 @@ func (a *Archive) claimAtHome(ctx context.Context, l *head.Ledger, take func(*he
 }
 
 func newFamily() uint64 { return max(rand.Uint64(), 1) }
+
+// GivenOut returns the end of the last block of revisions that this cluster knows of, or 0.
+func GivenOut(ctx context.Context, a *archive.Archive) (int64, error) {
+	l, _, err := readLedger(ctx, a, a.Bucket())
+	return l.Next, err
+}

@@ -1,4 +1,4 @@
-package archive
+package identity
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // ErrRunning says that a bucket cannot be adopted, because its head moves.
@@ -31,7 +32,7 @@ type Adoption struct {
 // Adopt makes a copy the cluster's home, under a new identity. It first closes the original, so that a node which
 // was left with the old URL starts no second cluster. If from is empty, it looks for the original in the copy's own store,
 // and goes on if it cannot close one. Nothing changes in a bucket that is no copy.
-func (a *Archive) Adopt(ctx context.Context, from string) (Adoption, error) {
+func Adopt(ctx context.Context, a *archive.Archive, from string) (Adoption, error) {
 	v, err := a.CheckedHead(ctx)
 	switch {
 	case head.IsLoss(err):
@@ -39,82 +40,82 @@ func (a *Archive) Adopt(ctx context.Context, from string) (Adoption, error) {
 	case err != nil:
 		return Adoption{}, err
 	case v.Counter == 0:
-		return Adoption{}, ErrNoCluster
+		return Adoption{}, archive.ErrNoCluster
 	}
-	s, err := a.readIdentity(ctx, v.Cluster)
+	s, err := readIdentity(ctx, a, v.Cluster)
 	done := Adoption{Cluster: v.Cluster, Adopted: errors.Is(err, ErrCopy)}
 	original := from
 	if done.Adopted {
-		original, err = cmp.Or(from, a.homeInThisStore(s.Identity)), a.checkAtRest(ctx, v)
+		original, err = cmp.Or(from, homeInThisStore(a, s.Identity)), checkAtRest(ctx, a, v)
 	}
 	if err != nil {
 		return Adoption{}, err
 	}
 	if original != "" {
-		done.Closed, err = a.closeOriginal(ctx, original, &v.Head)
+		done.Closed, err = closeOriginal(ctx, a, original, &v.Head)
 		if errors.Is(err, ErrOriginalInUse) || err != nil && from != "" {
 			return Adoption{}, fmt.Errorf("the original, %s: %w", original, err)
 		} else if err != nil {
-			a.opts.Logger.Warn("cannot close the original", "url", original, "error", err)
+			a.Options().Logger.Warn("cannot close the original", "url", original, "error", err)
 		}
 	}
 	if !done.Adopted {
 		return done, nil
 	}
-	if err := a.putIdentity(ctx, v.Cluster, newIdentity(), s); err != nil {
+	if err := putIdentity(ctx, a, v.Cluster, newIdentity(), s); err != nil {
 		return Adoption{}, err
 	}
-	_, err = a.Identity(ctx, v.Cluster)
+	_, err = Read(ctx, a, v.Cluster)
 	return done, err
 }
 
 // homeInThisStore returns the URL of the home that a copy's identity names, by the copy's own endpoint, or "" if it names no other.
-func (a *Archive) homeInThisStore(i head.Identity) string {
+func homeInThisStore(a *archive.Archive, i head.Identity) string {
 	home := cmp.Or(i.MovedTo, i.Location)
-	if home == "" || home == a.location() {
+	if home == "" || home == location(a) {
 		return ""
 	}
-	if _, parameters, has := strings.Cut(a.opts.URL, "?"); has {
+	if _, parameters, has := strings.Cut(a.Options().URL, "?"); has {
 		return home + "?" + parameters
 	}
 	return home
 }
 
 // closeOriginal has the bucket at url pass for a copy from now on, and returns its location. copied is a's head.
-func (a *Archive) closeOriginal(ctx context.Context, url string, copied *head.Head) (string, error) {
-	if a.opts.Open == nil {
+func closeOriginal(ctx context.Context, a *archive.Archive, url string, copied *head.Head) (string, error) {
+	if a.Options().Open == nil {
 		return "", errors.ErrUnsupported
 	}
-	if url == a.opts.URL {
+	if url == a.Options().URL {
 		return "", errSameBucket
 	}
-	b, err := a.opts.Open(ctx, url)
+	b, err := a.Options().Open(ctx, url)
 	if err != nil {
 		return "", err
 	}
-	original := New(b, Options{URL: url, Sleep: a.opts.Sleep})
-	if err := original.checkLeftFor(ctx, copied); err != nil {
+	original := archive.New(b, archive.Options{URL: url, Sleep: a.Options().Sleep})
+	if err := checkLeftFor(ctx, original, copied); err != nil {
 		return "", err
 	}
-	s, err := original.readIdentity(ctx, copied.Cluster)
-	if s.MovedTo != "" && s.MovedTo != a.location() {
+	s, err := readIdentity(ctx, original, copied.Cluster)
+	if s.MovedTo != "" && s.MovedTo != location(a) {
 		return "", fmt.Errorf("the cluster has moved on to %s, which is now the original to give as --from, so %w", s.MovedTo, ErrOriginalInUse)
 	}
-	if errors.Is(err, ErrCopy) && (s.MovedTo != "" || original.location() != a.location()) {
-		return original.location(), nil
+	if errors.Is(err, ErrCopy) && (s.MovedTo != "" || location(original) != location(a)) {
+		return location(original), nil
 	}
-	if own, failed := a.Identity(ctx, copied.Cluster); errors.Is(err, ErrCopy) || failed == nil && own == s.ID && original.location() == a.location() {
+	if own, failed := Read(ctx, a, copied.Cluster); errors.Is(err, ErrCopy) || failed == nil && own == s.ID && location(original) == location(a) {
 		return "", errSameBucket
 	} else if err != nil {
 		return "", err
 	}
-	s.ID, s.MovedTo = cmp.Or(s.ID, newIdentity()), a.location()
-	err = original.retry(ctx, func() error {
+	s.ID, s.MovedTo = cmp.Or(s.ID, newIdentity()), location(a)
+	err = original.Retry(ctx, func() error {
 		_, err := b.Put(ctx, identityName(copied.Cluster), s.Encode(), bucket.Condition{Absent: s.etag == "", ETag: s.etag})
 		return err
 	})
 	if errors.Is(err, bucket.ErrConditionFailed) { // which may answer a repeat of a put that had landed
-		if now, _ := original.getIdentity(ctx, copied.Cluster); now.Identity == s.Identity {
+		if now, _ := getIdentity(ctx, original, copied.Cluster); now.Identity == s.Identity {
 			err = nil
 		} else {
 			err = fmt.Errorf("its identity has just been changed, so %w", ErrOriginalInUse)
@@ -123,11 +124,11 @@ func (a *Archive) closeOriginal(ctx context.Context, url string, copied *head.He
 	if err != nil {
 		return "", err
 	}
-	return original.location(), nil
+	return location(original), nil
 }
 
 // checkLeftFor returns an error unless a has the cluster of a copy's head, at rest, and nothing that the copy lacks.
-func (a *Archive) checkLeftFor(ctx context.Context, copied *head.Head) error {
+func checkLeftFor(ctx context.Context, a *archive.Archive, copied *head.Head) error {
 	v, err := a.ExistingHead(ctx)
 	if err != nil {
 		return err
@@ -135,7 +136,7 @@ func (a *Archive) checkLeftFor(ctx context.Context, copied *head.Head) error {
 	if v.Cluster != copied.Cluster {
 		return fmt.Errorf("it holds another cluster, %x", v.Cluster)
 	}
-	if err := a.checkAtRest(ctx, v); errors.Is(err, ErrRunning) {
+	if err := checkAtRest(ctx, a, v); errors.Is(err, ErrRunning) {
 		return fmt.Errorf("the cluster still runs there, so %w", ErrOriginalInUse)
 	} else if err != nil {
 		return err
@@ -152,11 +153,11 @@ func (a *Archive) checkLeftFor(ctx context.Context, copied *head.Head) error {
 
 // checkAtRest returns ErrRunning if a leader renews v's lease, as it does three times in each.
 // A new identity would cut a running cluster's clients off from every node that restarts.
-func (a *Archive) checkAtRest(ctx context.Context, v head.Version) error {
+func checkAtRest(ctx context.Context, a *archive.Archive, v head.Version) error {
 	if v.Released {
 		return nil
 	}
-	if err := a.opts.Sleep(ctx, v.Lease/2); err != nil {
+	if err := a.Options().Sleep(ctx, v.Lease/2); err != nil {
 		return err
 	}
 	later, err := a.CurrentHead(ctx)

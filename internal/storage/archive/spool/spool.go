@@ -1,4 +1,5 @@
-package archive
+// Package spool copies a state's large values from the bucket to a temporary file.
+package spool
 
 import (
 	"bytes"
@@ -11,33 +12,34 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
-// A Spool is a temporary file with the large values of a state, for a fork or an undo. A snapshot is
+// A File is a temporary file with the large values of a state, for a fork or an undo. A snapshot is
 // written in the order of the keys, and chunks are in that of the revisions. So loading each
 // part's values from the bucket would read every chunk since the last snapshot many times.
-type Spool struct {
+type File struct {
 	file    *os.File // has no name, and so cannot be left behind
 	keys    []*entry.KeyValue
 	offsets []int64 // of each key's value
 }
 
-// SpoolValues copies the values of keys, which are in order.
-func (a *Archive) SpoolValues(ctx context.Context, m head.Manifest, keys []*entry.KeyValue) (*Spool, error) {
+// Values copies the values of keys, which are in order.
+func Values(ctx context.Context, a *archive.Archive, m head.Manifest, keys []*entry.KeyValue) (*File, error) {
 	file, err := os.CreateTemp("", "cairn-values-")
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{file: file, keys: keys, offsets: make([]int64, len(keys))}
+	s := &File{file: file, keys: keys, offsets: make([]int64, len(keys))}
 	var size int64
 	for i, kv := range keys {
 		if s.offsets[i] = size; kv.Value.Large() {
 			size += int64(kv.Value.Len())
 		}
 	}
-	a.opts.Logger.Info("copying the large values to a temporary file", "directory", os.TempDir(), "bytes", size)
+	a.Options().Logger.Info("copying the large values to a temporary file", "directory", os.TempDir(), "bytes", size)
 	if err = os.Remove(file.Name()); err == nil {
-		err = s.fill(withRestoreRetries(ctx), a, m)
+		err = s.fill(archive.WithRestoreRetries(ctx), a, m)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("copy the large values: %w", err), file.Close())
@@ -45,7 +47,7 @@ func (a *Archive) SpoolValues(ctx context.Context, m head.Manifest, keys []*entr
 	return s, nil
 }
 
-func (s *Spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
+func (s *File) fill(ctx context.Context, a *archive.Archive, m head.Manifest) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for left := slices.Clone(s.keys); ; {
@@ -59,7 +61,7 @@ func (s *Spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if !errors.Is(err, ErrGone) {
+		if !errors.Is(err, archive.ErrGone) {
 			return err
 		}
 		for i := range left {
@@ -76,7 +78,7 @@ func (s *Spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
 }
 
 // Load is a Loader for consecutive ones of s's keys.
-func (s *Spool) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+func (s *File) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	if len(kvs) == 0 {
 		return nil
 	}
@@ -98,4 +100,4 @@ func (s *Spool) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 }
 
 // Close frees the file.
-func (s *Spool) Close() error { return s.file.Close() }
+func (s *File) Close() error { return s.file.Close() }

@@ -1,4 +1,4 @@
-package archive
+package revisions_test
 
 import (
 	"context"
@@ -16,24 +16,29 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 // A family is clusters without data, and the revisions that each has used.
 type family struct {
 	*testing.T
 	mu      sync.Mutex
-	buckets map[string]*spy
+	buckets map[string]*Spy
 	used    []*head.Block
 }
 
 type relative struct {
-	*Archive
+	*archive.Archive
 	family *family
-	keeper BlockKeeper
+	keeper Keeper
 	used   *head.Block // since its last jump
 }
 
-func newTestFamily(t *testing.T) *family { return &family{T: t, buckets: map[string]*spy{}} }
+func newTestFamily(t *testing.T) *family { return &family{T: t, buckets: map[string]*Spy{}} }
 
 func (f *family) use(revision int64) *head.Block {
 	f.mu.Lock()
@@ -46,8 +51,8 @@ func (f *family) prefix() *relative {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	url := fmt.Sprint(len(f.buckets))
-	f.buckets[url] = &spy{Bucket: memory.New(time.Now), requests: map[string]int{}}
-	r := &relative{family: f, Archive: New(f.buckets[url], Options{
+	f.buckets[url] = &Spy{Bucket: memory.New(time.Now), Requests: map[string]int{}}
+	r := &relative{family: f, Archive: archive.New(f.buckets[url], archive.Options{
 		URL: url, Sleep: func(context.Context, time.Duration) error { return nil },
 		Now: func() time.Time { panic("no clock may have a say") },
 		Open: func(_ context.Context, url string) (bucket.Bucket, error) {
@@ -56,7 +61,7 @@ func (f *family) prefix() *relative {
 			return f.buckets[url], nil
 		},
 	})}
-	r.keeper = BlockKeeper{Archive: r.Archive, Jump: func(_ context.Context, revision int64) error {
+	r.keeper = Keeper{Archive: r.Archive, Jump: func(_ context.Context, revision int64) error {
 		r.jump(r.used.End, revision)
 		return nil
 	}}
@@ -75,21 +80,21 @@ func (r *relative) jump(from, to int64) *relative {
 
 func (r *relative) restore() *relative {
 	to := r.family.prefix()
-	return to.jump(r.used.End, must(r.jumpForFork(r.family.Context(), to.Archive, r.used.End)).JumpTo)
+	return to.jump(r.used.End, Must(JumpForFork(r.family.Context(), r.Archive, to.Archive, r.used.End)).JumpTo)
 }
 
 func (r *relative) recover() {
-	r.jump(r.used.End, must(r.jumpPast(r.family.Context(), max(r.used.Start, r.used.End-1e6))).JumpTo)
+	r.jump(r.used.End, Must(JumpPast(r.family.Context(), r.Archive, max(r.used.Start, r.used.End-1e6))).JumpTo)
 }
 
 func (r *relative) save() {
-	r.family.use(r.FileRevision(r.family.Context(), r.used.End, false)).End += 1e6
+	r.family.use(FileRevision(r.family.Context(), r.Archive, r.used.End, false)).End += 1e6
 }
 
 func (r *relative) write(revisions int64) {
-	for ; revisions > 0; revisions -= blockReserve / 2 {
-		r.used.End += min(revisions, blockReserve/2)
-		must(0, r.keeper.Step(r.family.Context(), r.used.End))
+	for ; revisions > 0; revisions -= BlockReserve / 2 {
+		r.used.End += min(revisions, BlockReserve/2)
+		Must(0, r.keeper.Step(r.family.Context(), r.used.End))
 	}
 }
 
@@ -119,7 +124,7 @@ func TestNoTwoHistoriesOfAFamilyShareARevision(t *testing.T) {
 			case 2:
 				r.save()
 			case 3:
-				r.keeper.safeUntil, r.keeper.target = 0, 0 // a new leader
+				r.keeper = Keeper{Archive: r.Archive, Jump: r.keeper.Jump} // a new leader
 			default:
 				r.write(dice.Int64N(1 << dice.IntN(45)))
 			}
@@ -160,8 +165,8 @@ func TestRestoresThatRaceGetBlocksOfTheirOwn(t *testing.T) {
 	child := source.restore()
 	var restores sync.WaitGroup
 	for range 20 {
-		restores.Go(func() { source.restore().write(smallBlock / 2) })
-		restores.Go(func() { child.restore().write(smallBlock / 2) })
+		restores.Go(func() { source.restore().write(SmallBlock / 2) })
+		restores.Go(func() { child.restore().write(SmallBlock / 2) })
 	}
 	restores.Wait()
 	f.wantApart()
@@ -171,54 +176,42 @@ func TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows(t *tes
 	f := newTestFamily(t)
 	source := f.found(1)
 	earlier := source.restore()
-	f.buckets[source.opts.URL].intercept(func(verb, _ string) error {
+	f.buckets[source.Options().URL].Intercept(func(verb, _ string) error {
 		if verb == "put" {
 			return errors.New("access denied")
 		}
 		return nil
 	})
-	if later := source.restore(); later.used.Start < earlier.used.End+largeBlock {
+	if later := source.restore(); later.used.Start < earlier.used.End+LargeBlock {
 		t.Errorf("it starts at %d, and an earlier restore at %d", later.used.Start, earlier.used.Start)
 	}
 	// The earlier one has lost its home, and keeps its own descendants apart.
 	for range 3 {
-		earlier.restore().write(largeBlock)
-		earlier.write(largeBlock)
+		earlier.restore().write(LargeBlock)
+		earlier.write(LargeBlock)
 	}
 	f.used = slices.Delete(f.used, 2, 3)
 	f.wantApart()
-}
-
-// A recovery's jump that no node has gone on from is passed over. A leader's own may have confirmed writes behind it.
-func TestALeadersOwnJumpIsPartOfTheTail(t *testing.T) {
-	l := newLeader(t, small, Policy{})
-	l.run(2, 3)
-	before := l.head.Head
-	l.append(entry.Body{JumpTo: entry.JumpMin})
-	l.flush()
-	if tail := must(l.reader().UploadedTail(l.ctx, &before)); len(tail) == 0 || tail[len(tail)-1].JumpTo == 0 {
-		t.Errorf("the tail is %v", tail)
-	}
 }
 
 // Going back to the first prefix keeps its URL, and the policies that name it.
 func TestAFamilyOutlivesANewClusterInThePrefixThatHasItsLedger(t *testing.T) {
 	for name, jump := range map[string]func(from, to *relative) (entry.Body, error){
 		"restore": func(from, to *relative) (entry.Body, error) {
-			return from.jumpForFork(t.Context(), to.Archive, from.used.End)
+			return JumpForFork(t.Context(), from.Archive, to.Archive, from.used.End)
 		},
 		"import": func(from, to *relative) (entry.Body, error) {
-			return to.jumpPast(t.Context(), from.FileRevision(t.Context(), from.used.End, false))
+			return JumpPast(t.Context(), to.Archive, FileRevision(t.Context(), from.Archive, from.used.End, false))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFamily(t)
 			first := f.found(1)
 			second, third := first.restore(), first.restore()
-			first.jump(second.used.End, must(jump(second, first)).JumpTo)
+			first.jump(second.used.End, Must(jump(second, first)).JumpTo)
 			for _, r := range []*relative{first, second, third} {
 				r.restore()
-				r.write(3 * smallBlock)
+				r.write(3 * SmallBlock)
 			}
 			f.wantApart()
 		})
@@ -228,22 +221,22 @@ func TestAFamilyOutlivesANewClusterInThePrefixThatHasItsLedger(t *testing.T) {
 func TestAnImportThatIsRunAgainAndAgainUsesUpNoRevisions(t *testing.T) {
 	f := newTestFamily(t)
 	to := f.prefix()
-	to.opts.Now = time.Now
-	failures := 60 * attemptsMax
-	f.buckets[to.opts.URL].intercept(func(verb, name string) error {
-		if verb == "put" && strings.HasPrefix(name, snapshotsPrefix) && failures > 0 {
+	to.Archive = Reopen(to.Archive, func(o *archive.Options) { o.Now = time.Now })
+	failures := 60 * 8 // each run tries 8 times
+	f.buckets[to.Options().URL].Intercept(func(verb, name string) error {
+		if verb == "put" && strings.HasPrefix(name, objname.SnapshotsPrefix) && failures > 0 {
 			failures--
-			return errFlaky
+			return ErrFlaky
 		}
 		return nil
 	})
 	const file = 5
-	state := must((&store.Seed{Revision: file}).State())
-	h, err := head.Head{}, errFlaky
-	for errors.Is(err, errFlaky) {
-		h, err = to.Import(t.Context(), head.Head{Cluster: 1, Lease: time.Second, Replicas: 3, Quorum: 2}, state)
+	state := Must((&store.Seed{Revision: file}).State())
+	h, err := head.Head{}, ErrFlaky
+	for errors.Is(err, ErrFlaky) {
+		h, err = bootstrap.Import(t.Context(), to.Archive, head.Head{Cluster: 1, Lease: time.Second, Replicas: 3, Quorum: 2}, state)
 	}
-	if start := h.Tip.Revision; err != nil || start < file+largeBlock || start > 3*largeBlock {
+	if start := h.Tip.Revision; err != nil || start < file+LargeBlock || start > 3*LargeBlock {
 		t.Errorf("it starts at %d: %v", start, err)
 	}
 }
@@ -255,9 +248,9 @@ func TestWhatIsLeftOfABlockLastsThroughTheLongestOutageOfTheBusiestCluster(t *te
 	r := source.restore()
 	source.restore() // so that r cannot extend its block
 	for range 40 {
-		r.write(smallBlock / 20)
-		ledger, _, err := r.readLedger(t.Context(), r.bucket)
-		if own := must(ledger, err).Own; own[len(own)-1].End-r.used.End < outage {
+		r.write(SmallBlock / 20)
+		ledger, _, err := ReadLedger(t.Context(), r.Archive, r.Bucket())
+		if own := Must(ledger, err).Own; own[len(own)-1].End-r.used.End < outage {
 			t.Fatalf("at revision %d its blocks are %v", r.used.End, own)
 		}
 	}

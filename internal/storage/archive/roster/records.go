@@ -1,4 +1,5 @@
-package archive
+// Package roster reads and writes the nodes' records in the bucket. An archive has one Roster.
+package roster
 
 import (
 	"bytes"
@@ -6,14 +7,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/base/ordered"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file reads the nodes' records. A takeover waits for all of them, and there is one for every
@@ -28,6 +32,30 @@ const (
 	staleRecordAge = time.Hour
 )
 
+// Config is what a Roster needs of the archive that it is part of.
+type Config struct {
+	Bucket bucket.Bucket
+	Logger *slog.Logger
+	// Parallelism bounds the requests that one call has in flight. With 1, none starts a goroutine.
+	Parallelism int
+	// ReadHead makes one attempt to read the head.
+	ReadHead func(context.Context) (head.Version, error)
+	// CheckTraced fails if a mark must not be put in this bucket.
+	CheckTraced func(context.Context, head.Mark) error
+}
+
+// A Roster is the nodes' records in one bucket. It is safe for concurrent use.
+type Roster struct {
+	config Config
+
+	badRecords sync.Map // the names that have been logged
+	recordTags sync.Map // the ETag that each record is believed to have, or "" for none
+	records    recordCache
+}
+
+// New makes no request.
+func New(c Config) *Roster { return &Roster{config: c} }
+
 // A recordCache has the last version seen of each record. None is used unless a listing has just shown its ETag.
 type recordCache struct {
 	mu       sync.Mutex                  // guards versions
@@ -41,27 +69,27 @@ func (c *recordCache) all() map[string]head.NodeVersion {
 }
 
 // NoteNode takes in a version of a record, which then need not be read.
-func (a *Archive) NoteNode(v head.NodeVersion) {
+func (a *Roster) NoteNode(v head.NodeVersion) {
 	c := &a.records
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.versions == nil {
 		c.versions = map[string]head.NodeVersion{}
 	}
-	c.versions[NodeName(v.Seen.Cluster, v.Name)] = v
+	c.versions[objname.Node(v.Seen.Cluster, v.Name)] = v
 }
 
 // NotedNode returns the version of a record that was last put, read or noted, or else the zero one.
-func (a *Archive) NotedNode(cluster uint64, name string) head.NodeVersion {
+func (a *Roster) NotedNode(cluster uint64, name string) head.NodeVersion {
 	c := &a.records
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.versions[NodeName(cluster, name)]
+	return c.versions[objname.Node(cluster, name)]
 }
 
 // noteOwnNode takes in a record that has landed, and reports whether the next one will be put over it.
-func (a *Archive) noteOwnNode(v head.NodeVersion) bool {
-	if known, _ := a.recordTags.Load(NodeName(v.Seen.Cluster, v.Name)); known != v.ETag {
+func (a *Roster) noteOwnNode(v head.NodeVersion) bool {
+	if known, _ := a.recordTags.Load(objname.Node(v.Seen.Cluster, v.Name)); known != v.ETag {
 		return false
 	}
 	a.NoteNode(v)
@@ -70,11 +98,11 @@ func (a *Archive) noteOwnNode(v head.NodeVersion) bool {
 
 // FindNode returns one attempt to see whether a record given to ReplaceNode has landed, though
 // that has yet to say so. If it has not, the attempt returns the zero version.
-func (a *Archive) FindNode(n head.Node) (attempt func(context.Context) (head.NodeVersion, error)) {
-	name := NodeName(n.Seen.Cluster, n.Name)
+func (a *Roster) FindNode(n head.Node) (attempt func(context.Context) (head.NodeVersion, error)) {
+	name := objname.Node(n.Seen.Cluster, n.Name)
 	over, _ := a.recordTags.Load(name)
 	return func(ctx context.Context) (head.NodeVersion, error) {
-		data, etag, err := a.bucket.Get(ctx, name)
+		data, etag, err := a.config.Bucket.Get(ctx, name)
 		v := head.NodeVersion{Node: n, ETag: etag}
 		if err == nil && bytes.Equal(data, n.Encode()) && a.recordTags.CompareAndSwap(name, over, etag) && a.noteOwnNode(v) {
 			return v, nil
@@ -85,13 +113,13 @@ func (a *Archive) FindNode(n head.Node) (attempt func(context.Context) (head.Nod
 
 // ReadNodes returns the nodes' records, sorted by name, but for those that are damaged.
 // With an error, it returns those that it did read.
-func (a *Archive) ReadNodes(ctx context.Context, cluster uint64) ([]head.Node, error) {
+func (a *Roster) ReadNodes(ctx context.Context, cluster uint64) ([]head.Node, error) {
 	return a.readNodes(ctx, cluster, "", func(time.Time) bool { return true })
 }
 
 // ReadNodesBeyond is ReadNodes for a node that may go on from h, and so does without no record that could tell of
 // a later head. Waiting makes no record stale: only a leader that serves does. It leaves out the node called except.
-func (a *Archive) ReadNodesBeyond(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
+func (a *Roster) ReadNodesBeyond(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
 	served := max(h.Flushed, h.Index.Wall)
 	for _, c := range h.Chunks {
 		served = max(served, c.Wall)
@@ -99,10 +127,10 @@ func (a *Archive) ReadNodesBeyond(ctx context.Context, h *head.Head, except stri
 	return a.readNodes(ctx, h.Cluster, except, func(written time.Time) bool { return time.UnixMilli(served).Sub(written) > staleRecordAge })
 }
 
-func (a *Archive) readNodes(ctx context.Context, cluster uint64, except string, dispensable func(written time.Time) bool) ([]head.Node, error) {
-	prefix := folder(nodesPrefix, cluster)
+func (a *Roster) readNodes(ctx context.Context, cluster uint64, except string, dispensable func(written time.Time) bool) ([]head.Node, error) {
+	prefix := objname.Folder(objname.NodesPrefix, cluster)
 	before := a.records.all() // a version that is noted meanwhile may be newer than the one listed
-	listed, err := a.bucket.List(ctx, prefix)
+	listed, err := a.config.Bucket.List(ctx, prefix)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", prefix, err)
 	}
@@ -142,7 +170,7 @@ func (a *Archive) readNodes(ctx context.Context, cluster uint64, except string, 
 }
 
 // readEachNode reads the named records side by side. It passes over those that are missing or damaged.
-func (a *Archive) readEachNode(ctx context.Context, cluster uint64, names []string) (nodes []head.Node, failed map[string]error) {
+func (a *Roster) readEachNode(ctx context.Context, cluster uint64, names []string) (nodes []head.Node, failed map[string]error) {
 	type answer struct {
 		name string
 		node head.Node
@@ -152,11 +180,11 @@ func (a *Archive) readEachNode(ctx context.Context, cluster uint64, names []stri
 	failuresMax := 1 + len(names)/10
 	for range recordAttempts {
 		failed = map[string]error{}
-		_ = pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (answer, error) {
+		_ = ordered.Run(ctx, ordered.Limits{Items: a.config.Parallelism}, names, nil, func(ctx context.Context, name string) (answer, error) {
 			node, err := a.ReadNode(ctx, cluster, name)
 			return answer{name, node, err}, nil
 		}, func(r answer) error {
-			switch object := NodeName(cluster, r.name); {
+			switch object := objname.Node(cluster, r.name); {
 			case r.err == nil:
 				nodes = append(nodes, r.node)
 			case errors.Is(r.err, bucket.ErrNotFound):
@@ -176,25 +204,25 @@ func (a *Archive) readEachNode(ctx context.Context, cluster uint64, names []stri
 	return nodes, failed
 }
 
-func (a *Archive) passOverRecord(object string, cause error) {
+func (a *Roster) passOverRecord(object string, cause error) {
 	if _, said := a.badRecords.LoadOrStore(object, true); !said {
-		a.opts.Logger.Error("doing without a node's record that cannot be read; a running node writes its own again, and any other may be deleted", "object", object, "error", cause)
+		a.config.Logger.Error("doing without a node's record that cannot be read; a running node writes its own again, and any other may be deleted", "object", object, "error", cause)
 	}
 }
 
 // ReadNode makes one attempt to read a node's record.
-func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
-	data, etag, err := a.bucket.Get(ctx, NodeName(cluster, name))
+func (a *Roster) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
+	data, etag, err := a.config.Bucket.Get(ctx, objname.Node(cluster, name))
 	if err != nil {
 		return head.Node{}, err
 	}
-	a.recordTags.LoadOrStore(NodeName(cluster, name), etag) // for a node's first put; later, a slow answer would mislead
+	a.recordTags.LoadOrStore(objname.Node(cluster, name), etag) // for a node's first put; later, a slow answer would mislead
 	n, err := head.DecodeNode(data)
 	if err != nil {
 		return head.Node{}, err
 	}
 	if n.Name != name || n.Seen.Cluster != cluster {
-		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, NodeName(cluster, name), n.Name, n.Seen.Cluster)
+		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, objname.Node(cluster, name), n.Name, n.Seen.Cluster)
 	}
 	a.NoteNode(head.NodeVersion{Node: n, ETag: etag})
 	return n, nil

@@ -1,4 +1,4 @@
-package archive
+package rebuild
 
 import (
 	"cmp"
@@ -9,6 +9,9 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A rebuild keeps the branch that ends highest, and then accounts for every other
@@ -39,33 +42,33 @@ type Trace struct {
 }
 
 // traces returns all that there are, and the highest epoch that was won in this bucket.
-func (b *rebuilder) traces(e evidence, objects []dataObject) (traces []Trace, won entry.Epoch) {
+func (b *rebuilder) traces(e archive.Evidence, objects []archive.DataObject) (traces []Trace, won entry.Epoch) {
 	won = b.over.Epoch
-	for _, n := range e.records {
+	for _, n := range e.Records {
 		won = max(won, n.Seen.Epoch)
 	}
-	for _, k := range append(e.marks(), storedMark{b.over.Mark(), headName}) {
-		traces = append(traces, Trace{k.object, k.Tip, k.Epoch, true})
+	for _, k := range append(e.Marks(), archive.StoredMark{Mark: b.over.Mark(), Object: objname.Head}) {
+		traces = append(traces, Trace{k.Object, k.Tip, k.Epoch, true})
 	}
 	for _, s := range b.snapshots {
-		traces = append(traces, Trace{SnapshotName(s), s.At, s.Epoch, true})
+		traces = append(traces, Trace{objname.Snapshot(s), s.At, s.Epoch, true})
 	}
 	for _, l := range b.Logs {
-		traces = append(traces, Trace{savedLogName(l), l.Last, l.Last.Epoch, false})
+		traces = append(traces, Trace{archive.SavedLogName(l), l.Last, l.Last.Epoch, false})
 		sawLeader := func(n head.Node) bool { return n.Seen.Epoch == l.Seen.Epoch && n.Seen.Holder == l.Seen.Holder }
-		if l.Seen.Awards(l.Last.Epoch) && slices.ContainsFunc(e.records, sawLeader) {
+		if l.Seen.Awards(l.Last.Epoch) && slices.ContainsFunc(e.Records, sawLeader) {
 			won = max(won, l.Last.Epoch)
 		}
 	}
 	for end, c := range b.endingAt {
-		traces = append(traces, Trace{ChunkName(c), end, end.Epoch, false})
+		traces = append(traces, Trace{objname.Chunk(c), end, end.Epoch, false})
 		if c.Inline == "" && c.Epoch == end.Epoch { // a recovery uploads the entries of others
 			won = max(won, c.Epoch)
 		}
 	}
 	for _, o := range objects {
-		if o.kind == indexesPrefix && o.writer <= won { // and not left by an interrupted recovery
-			traces = append(traces, Trace{o.Name, entry.Position{Epoch: o.writer, Index: o.last, Checksum: o.checksum}, o.writer, true})
+		if o.Kind == objname.IndexesPrefix && o.Writer <= won { // and not left by an interrupted recovery
+			traces = append(traces, Trace{o.Name, entry.Position{Epoch: o.Writer, Index: o.Last, Checksum: o.Checksum}, o.Writer, true})
 		}
 	}
 	for i, t := range traces {
@@ -81,21 +84,21 @@ func (b *rebuilder) traces(e evidence, objects []dataObject) (traces []Trace, wo
 }
 
 // checkBranches applies the rule above to the branch that was kept, and notes how far the traces reach.
-func (b *rebuilder) checkBranches(ctx context.Context, e evidence, objects []dataObject) error {
+func (b *rebuilder) checkBranches(ctx context.Context, e archive.Evidence, objects []archive.DataObject) error {
 	for _, o := range objects {
-		b.epoch = max(b.epoch, o.writer)
+		b.epoch = max(b.epoch, o.Writer)
 	}
 	var recovered entry.Epoch
 	for _, c := range b.Manifest.Chunks {
-		if beginsHistory(c) {
+		if chain.BeginsHistory(c) {
 			recovered = c.Last.Epoch
 		}
 	}
 	traces, won := b.traces(e, objects)
 	// A takeover from a head that was put back need not have kept what the lost head's voters confirmed.
-	marks := append(e.marks(), storedMark{b.over.Mark(), headName})
+	marks := append(e.Marks(), archive.StoredMark{Mark: b.over.Mark(), Object: objname.Head})
 	// An earlier epoch may have more lapses, if a recovery gave it up unseen.
-	b.lapses = slices.MaxFunc(marks, func(x, y storedMark) int {
+	b.lapses = slices.MaxFunc(marks, func(x, y archive.StoredMark) int {
 		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Lapses, y.Lapses))
 	}).Lapses
 	for _, later := range marks {
@@ -144,5 +147,5 @@ func (b *rebuilder) holds(ctx context.Context, p entry.Position) (bool, error) {
 	if tip := b.Manifest.Tip.Index; p.Index > tip {
 		return p.Index <= b.Last.Index && b.Tail[p.Index-tip-1].Checksum == p.Checksum, nil
 	}
-	return b.passesThrough(ctx, b.Manifest.Chunks, p.Index, p.Checksum)
+	return b.PassesThrough(ctx, b.Manifest.Chunks, p.Index, p.Checksum)
 }

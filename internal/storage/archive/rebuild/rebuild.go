@@ -1,4 +1,6 @@
-package archive
+// Package rebuild writes the head of a recovery: [Recover] goes on without lost voters, and
+// [FindSurvivors] and [Head] without a lost head. Package recovery decides whether that is safe.
+package rebuild
 
 import (
 	"cmp"
@@ -6,13 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // Rebuilding a head. Every chunk's footer says which position it follows, and a
@@ -60,25 +62,25 @@ type Survivors struct {
 	sources []string     // the names of the objects and logs that there were
 }
 
-// FindSurvivors works out what Rebuild would keep of a cluster, and loads it to be sure
+// FindSurvivors works out what [Head] would keep of a cluster, and loads it to be sure
 // that it is sound. It writes nothing. over is the head that is there, if any.
-func (a *Archive) FindSurvivors(ctx context.Context, cluster uint64, over head.Version) (*Survivors, error) {
-	e, err := a.gatherEvidence(ctx, cluster)
+func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over head.Version) (*Survivors, error) {
+	e, err := a.GatherEvidence(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	objects, err := a.listData(ctx, cluster)
+	objects, err := a.ListData(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	b := rebuilder{Archive: a, Survivors: Survivors{Cluster: cluster, Logs: e.logs, over: over, sources: sourceNames(objects, e.logs)}}
+	b := rebuilder{Archive: a, Survivors: Survivors{Cluster: cluster, Logs: e.Logs, over: over, sources: sourceNames(objects, e.Logs)}}
 	if err := b.readLogs(ctx); err != nil {
 		return nil, err
 	}
 	if err := b.readChunks(ctx, objects); err != nil {
 		return nil, err
 	}
-	if err := b.readSnapshots(ctx, objects); err != nil {
+	if b.snapshots, err = a.FindSnapshots(ctx, cluster, objects); err != nil {
 		return nil, err
 	}
 	b.dropUnusedJumps(e)
@@ -91,8 +93,8 @@ func (a *Archive) FindSurvivors(ctx context.Context, cluster uint64, over head.V
 }
 
 // dropUnusedJumps spares the jump with which a cluster was founded, before any node ran.
-func (b *rebuilder) dropUnusedJumps(e evidence) {
-	marks := e.marks()
+func (b *rebuilder) dropUnusedJumps(e archive.Evidence) {
+	marks := e.Marks()
 	if len(marks) == 0 {
 		return
 	}
@@ -106,16 +108,16 @@ func (b *rebuilder) dropUnusedJumps(e evidence) {
 	for _, s := range b.snapshots {
 		seen = append(seen, s.At)
 	}
-	b.highest = max(b.highest, dropUnusedJumps(b.endingAt, seen...))
+	b.highest = max(b.highest, chain.DropUnusedJumps(b.endingAt, seen...))
 }
 
 // keepBest keeps the branch that ends highest, and proves the choice.
-func (b *rebuilder) keepBest(ctx context.Context, e evidence, objects []dataObject) error {
+func (b *rebuilder) keepBest(ctx context.Context, e archive.Evidence, objects []archive.DataObject) error {
 	for _, end := range b.branchEnds() {
 		switch kept, err := b.keep(ctx, end); {
 		case err != nil:
 			return err
-		case kept && b.Last == entry.Origin && e.neverRan(objects):
+		case kept && b.Last == entry.Origin && e.NeverRan(objects):
 			return errors.New("none of the data can be rebuilt from them")
 		case kept:
 			return b.checkBranches(ctx, e, objects)
@@ -127,7 +129,7 @@ func (b *rebuilder) keepBest(ctx context.Context, e evidence, objects []dataObje
 // keepInsteadOf is for a branch that began with a bid on a head that was put back, and halted at its opening
 // entry. It reports whether the leader before went on from the same entry, and has left the only other branch.
 // Then there is nothing to choose: that has all the writes of both, and no leader has led a copy of the bucket too.
-func (b *rebuilder) keepInsteadOf(ctx context.Context, first *rebuilder, e evidence, objects []dataObject) bool {
+func (b *rebuilder) keepInsteadOf(ctx context.Context, first *rebuilder, e archive.Evidence, objects []archive.DataObject) bool {
 	b.snapshots, first.state = first.snapshots, nil // two states might not fit in memory
 	var empty bool
 	note := func(e *entry.Entry) {
@@ -140,7 +142,7 @@ func (b *rebuilder) keepInsteadOf(ctx context.Context, first *rebuilder, e evide
 		}
 	} else if n := len(chunks); n > 0 {
 		b.opening = chunks[n-1].After
-		if b.visitChunk(ctx, chunks[n-1], func(r entry.Record) { note(r.Entry) }) != nil {
+		if b.VisitChunk(ctx, chunks[n-1], func(r entry.Record) { note(r.Entry) }) != nil {
 			return false
 		}
 	}
@@ -157,71 +159,55 @@ func (b *rebuilder) keepInsteadOf(ctx context.Context, first *rebuilder, e evide
 	return on && err == nil
 }
 
-// Rebuild puts a head that names the remains, followed by a jump past every
+// Head puts a head that names the remains, followed by a jump past every
 // revision that can have been given out. Like Recover's it is released and has no
 // voters, so the first leader sets its own lease and replicas. Until then they are
 // those of defaults. It deletes nothing, and keeps a copy of the head that it replaces.
-func (a *Archive) Rebuild(ctx context.Context, r *Survivors, defaults head.Head) (head.Head, error) {
+func Head(ctx context.Context, a *archive.Archive, r *Survivors, defaults head.Head) (head.Head, error) {
 	h := head.Head{
 		Cluster: r.Cluster, Epoch: r.epoch + rebuildEpochJump, Manifest: r.Manifest,
-		Surveyed: max(r.written, a.opts.Now().UnixMilli()), SurveyedEpoch: r.traced, Lapses: r.lapses,
+		Surveyed: max(r.written, a.Options().Now().UnixMilli()), SurveyedEpoch: r.traced, Lapses: r.lapses,
 		Lease: defaults.Lease, Replicas: defaults.Replicas, Quorum: defaults.Quorum,
 	}
 	h.Counter = uint64(h.Epoch) * countersPerEpoch
-	if err := a.checkSources(ctx, r); err != nil {
+	if err := checkSources(ctx, a, r); err != nil {
 		return head.Head{}, err
 	}
-	if err := a.saveHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", folder(logsPrefix, h.Cluster), h.Epoch)); err != nil {
+	if err := a.CopyHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", objname.Folder(objname.LogsPrefix, h.Cluster), h.Epoch)); err != nil {
 		return head.Head{}, err
 	}
-	if err := a.foldAll(ctx, &h); err != nil {
+	if err := a.FoldAll(ctx, &h); err != nil {
 		return head.Head{}, err
 	}
-	return a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.highest)
+	return putRecovered(ctx, a, h, r.over.ETag, r.state, r.Tail, r.highest)
 }
 
-func sourceNames(objects []dataObject, logs []head.SavedLog) (names []string) {
+func sourceNames(objects []archive.DataObject, logs []head.SavedLog) (names []string) {
 	for _, o := range objects {
 		names = append(names, o.Name)
 	}
 	for _, l := range logs {
-		names = append(names, savedLogName(l))
+		names = append(names, archive.SavedLogName(l))
 	}
 	return names
 }
 
 // checkSources fails if the bucket no longer has just what r was worked out from. The
 // head cannot show that: a node saves its log without one, and a missing head has no ETag.
-func (a *Archive) checkSources(ctx context.Context, r *Survivors) error {
+func checkSources(ctx context.Context, a *archive.Archive, r *Survivors) error {
 	logs, err := a.SavedLogs(ctx, r.Cluster)
 	if err != nil {
 		return err
 	}
-	objects, err := a.listData(ctx, r.Cluster)
+	objects, err := a.ListData(ctx, r.Cluster)
 	if err == nil && !slices.Equal(sourceNames(objects, logs), r.sources) {
 		return errors.New("the bucket's objects or saved logs have changed since this plan was made, so nothing was done: run the command again")
 	}
 	return err
 }
 
-// saveHead copies the head, if there is one, to name. It must still have that ETag.
-func (a *Archive) saveHead(ctx context.Context, etag, name string) error {
-	return a.retry(ctx, func() error {
-		data, found, err := a.bucket.Get(ctx, headName)
-		switch {
-		case err != nil && !errors.Is(err, bucket.ErrNotFound):
-			return err
-		case found != etag:
-			return ErrHeadMoved
-		case etag == "":
-			return nil
-		}
-		return a.put(ctx, name, data)
-	})
-}
-
 type rebuilder struct {
-	*Archive
+	*archive.Archive
 	Survivors
 	entries   [][]*entry.Entry // of each of Logs
 	endingAt  map[entry.Position]head.Chunk
@@ -232,7 +218,7 @@ type rebuilder struct {
 
 func (b *rebuilder) readLogs(ctx context.Context) error {
 	for _, l := range b.Logs {
-		entries, err := b.readSavedLog(ctx, l)
+		entries, err := b.ReadSavedLog(ctx, l)
 		if err != nil {
 			return fmt.Errorf("%w, and run this again", err)
 		}
@@ -242,15 +228,15 @@ func (b *rebuilder) readLogs(ctx context.Context) error {
 }
 
 // readChunks finds the chunks that are objects, and those that are inside heads.
-func (b *rebuilder) readChunks(ctx context.Context, objects []dataObject) error {
-	var listed []bucket.Object
+func (b *rebuilder) readChunks(ctx context.Context, objects []archive.DataObject) error {
+	var listed []archive.Listed
 	for _, o := range objects {
-		if o.kind == chunksPrefix {
-			listed = append(listed, o.Object)
+		if o.Kind == objname.ChunksPrefix {
+			listed = append(listed, archive.Listed{Object: o.Object})
 		}
 	}
-	b.opts.Logger.Info("reading the chunks' footers", "objects", len(listed))
-	chunks, err := collect(ctx, b.Archive, listed, b.identifyChunk)
+	b.Options().Logger.Info("reading the chunks' footers", "objects", len(listed))
+	chunks, err := b.DescribeChunks(ctx, listed)
 	if err != nil {
 		return err
 	}
@@ -259,53 +245,7 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []dataObject) error 
 		named = append(named, l.Chunks...)
 	}
 	chunks = append(chunks, slices.DeleteFunc(named, func(c head.Chunk) bool { return c.Inline == "" })...)
-	b.endingAt = byEnd(chunks)
-	return nil
-}
-
-// readSnapshots finds those that are complete. A snapshot's meta is written after
-// its parts, and counts them.
-func (b *rebuilder) readSnapshots(ctx context.Context, objects []dataObject) error {
-	for _, o := range objects {
-		if o.kind != snapshotsPrefix || !strings.HasSuffix(o.Name, metaSuffix) {
-			continue
-		}
-		s := head.Snapshot{Cluster: b.Cluster, Epoch: o.writer, Serial: o.serial}
-		for _, part := range objects {
-			if part.parsedName == o.parsedName && part.Name != o.Name {
-				s.Parts, s.Weight = s.Parts+1, s.Weight+2*part.Bytes
-			}
-		}
-		switch err := b.describeSnapshot(ctx, o.Name, &s); {
-		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
-			b.opts.Logger.Error("passing over a damaged snapshot", "object", o.Name, "error", err)
-		case err != nil:
-			return err
-		default:
-			b.snapshots = append(b.snapshots, s)
-		}
-	}
-	return nil
-}
-
-// describeSnapshot fills in what s's meta says of it.
-func (b *rebuilder) describeSnapshot(ctx context.Context, name string, s *head.Snapshot) error {
-	sections, err := b.readUnnamed(ctx, name)
-	if err != nil {
-		return err
-	}
-	if _, err := decodePartLayouts(sections, s.Parts); err != nil {
-		return err
-	}
-	meta, err := sections[0].unpack(nil)
-	if err != nil {
-		return err
-	}
-	keyless, err := store.Load(meta, nil)
-	if err != nil {
-		return err
-	}
-	s.At, s.Wall = keyless.Position(), keyless.Stamp().Wall
+	b.endingAt = chain.ByEnd(chunks)
 	return nil
 }
 
@@ -352,14 +292,14 @@ func (b *rebuilder) branchEnds() []branchEnd {
 
 // keep makes the branch that ends there the remains, unless it has no beginning.
 func (b *rebuilder) keep(ctx context.Context, end branchEnd) (kept bool, err error) {
-	m := head.Manifest{Tip: end.at, Chunks: chainTo(b.endingAt, end.at, 0)}
+	m := head.Manifest{Tip: end.at, Chunks: chain.To(b.endingAt, end.at, 0)}
 	start := end.at
 	if len(m.Chunks) > 0 {
 		start = m.Chunks[0].After
 	}
 	var onBranch []head.Snapshot
 	for _, s := range b.snapshots {
-		on, err := b.passesThrough(ctx, m.Chunks, s.At.Index, s.At.Checksum)
+		on, err := b.PassesThrough(ctx, m.Chunks, s.At.Index, s.At.Checksum)
 		if err != nil {
 			return false, err
 		}
@@ -389,12 +329,11 @@ func (b *rebuilder) keep(ctx context.Context, end branchEnd) (kept bool, err err
 			return false, err
 		}
 	}
-	r := restorer{Archive: b.Archive, state: state}
-	if err := r.reach(ctx, m); err != nil {
+	if state, err = b.Reach(ctx, m, state); err != nil {
 		return false, err
 	}
 
-	b.Manifest, b.state, b.Last, b.LastWall = m, r.state, m.Tip, r.state.Stamp().Wall
+	b.Manifest, b.state, b.Last, b.LastWall = m, state, m.Tip, state.Stamp().Wall
 	if end.log >= 0 {
 		b.Tail, b.TailFrom = following(b.entries[end.log], end.at), b.Logs[end.log].Node
 		last := b.Tail[len(b.Tail)-1]
@@ -405,10 +344,10 @@ func (b *rebuilder) keep(ctx context.Context, end branchEnd) (kept bool, err err
 
 // addSnapshot loads s into state and names it in m or, if it is damaged, forgets it.
 func (b *rebuilder) addSnapshot(ctx context.Context, m *head.Manifest, s head.Snapshot, state **store.State) error {
-	b.opts.Logger.Info("loading a snapshot", "revision", s.At.Revision, "parts", s.Parts)
-	loaded, err := b.loadParts(ctx, s)
-	if isDamage(err) || errors.Is(err, ErrGone) {
-		b.opts.Logger.Error("passing over a damaged snapshot", "error", err)
+	b.Options().Logger.Info("loading a snapshot", "revision", s.At.Revision, "parts", s.Parts)
+	loaded, err := b.LoadParts(ctx, s)
+	if archive.IsDamage(err) || errors.Is(err, archive.ErrGone) {
+		b.Options().Logger.Error("passing over a damaged snapshot", "error", err)
 		b.snapshots = slices.DeleteFunc(b.snapshots, func(other head.Snapshot) bool { return other == s })
 		return nil
 	}

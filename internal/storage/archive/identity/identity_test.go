@@ -1,4 +1,4 @@
-package archive
+package identity_test
 
 import (
 	"context"
@@ -12,6 +12,11 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -31,9 +36,9 @@ func newHome(t *testing.T) *home {
 	h := &home{T: t}
 	h.store = h.newStore()
 	a := openAt(h.store, homeURL)
-	_, err := a.Init(t.Context(), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Replicas: 1, Quorum: 1})
+	_, err := bootstrap.Init(t.Context(), a, head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Replicas: 1, Quorum: 1})
 	h.check(err)
-	h.identity, err = a.Identity(t.Context(), homeCluster)
+	h.identity, err = Read(t.Context(), a, homeCluster)
 	if h.check(err); h.identity == 0 {
 		t.Fatal("a new cluster has no identity")
 	}
@@ -52,8 +57,8 @@ func (h *home) newStore() *memory.Bucket {
 	return memory.New(func() time.Time { return time.UnixMilli(h.clock.Add(1)) })
 }
 
-func openAt(b bucket.Bucket, url string) *Archive {
-	return New(b, Options{URL: url, Sleep: func(context.Context, time.Duration) error { return nil }})
+func openAt(b bucket.Bucket, url string) *archive.Archive {
+	return archive.New(b, archive.Options{URL: url, Sleep: func(context.Context, time.Duration) error { return nil }})
 }
 
 // copyTo copies the objects one by one, but for those with leftOut in their names.
@@ -75,9 +80,9 @@ func TestABucketIsItselfByAnyEndpointAndAdoptingItChangesNothing(t *testing.T) {
 	h := newHome(t)
 	for _, url := range []string{homeURL, "s3://bucket/prod/", "s3://bucket/prod?endpoint=http://localhost:1&region=r"} {
 		a := openAt(h.store, url)
-		done, err := a.Adopt(t.Context(), "")
+		done, err := Adopt(t.Context(), a, "")
 		h.check(err)
-		if id, err := a.Identity(t.Context(), homeCluster); done.Adopted || err != nil || id != h.identity {
+		if id, err := Read(t.Context(), a, homeCluster); done.Adopted || err != nil || id != h.identity {
 			t.Errorf("%s: adopted %v, identity %x, %v", url, done.Adopted, id, err)
 		}
 	}
@@ -86,24 +91,24 @@ func TestABucketIsItselfByAnyEndpointAndAdoptingItChangesNothing(t *testing.T) {
 func TestACopyIsRefusedUntilItIsAdoptedAndThenHasAnotherIdentity(t *testing.T) {
 	h := newHome(t)
 	damaged := h.store.Clone()
-	_, err := damaged.Put(t.Context(), identityName(homeCluster), []byte("rot"), bucket.Condition{})
+	_, err := damaged.Put(t.Context(), IdentityName(homeCluster), []byte("rot"), bucket.Condition{})
 	h.check(err)
-	for name, a := range map[string]*Archive{
+	for name, a := range map[string]*archive.Archive{
 		"another prefix, with the times kept": openAt(h.store.Clone(), "s3://bucket/drill"),
 		"another bucket, with the times kept": openAt(h.store.Clone(), "s3://replica/prod"),
 		"another kind of store":               openAt(h.store.Clone(), "gs://bucket/prod"),
 		"the same URL at another store":       openAt(h.copyTo(h.newStore(), ""), homeURL),
 		"put back in place":                   openAt(h.copyTo(h.store.Clone(), ""), homeURL),
-		"without its identity":                openAt(h.copyTo(h.newStore(), identityPrefix), homeURL),
+		"without its identity":                openAt(h.copyTo(h.newStore(), objname.IdentityPrefix), homeURL),
 		"without its anchor":                  openAt(h.copyTo(h.newStore(), "anchor"), homeURL),
 		"with a damaged identity":             openAt(damaged, homeURL),
 	} {
-		if _, err := a.EnsureIdentity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+		if _, err := Ensure(t.Context(), a, homeCluster); !errors.Is(err, ErrCopy) {
 			t.Errorf("%s: got %v", name, err)
 		}
-		done, err := a.Adopt(t.Context(), "")
+		done, err := Adopt(t.Context(), a, "")
 		h.check(err)
-		if id, err := a.Identity(t.Context(), homeCluster); !done.Adopted || err != nil || id == h.identity || id == 0 {
+		if id, err := Read(t.Context(), a, homeCluster); !done.Adopted || err != nil || id == h.identity || id == 0 {
 			t.Errorf("%s: adopted %v, identity %x, %v", name, done.Adopted, id, err)
 		}
 	}
@@ -126,7 +131,7 @@ func TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated(t *tes
 		var nodes sync.WaitGroup
 		for i := range ids {
 			nodes.Go(func() {
-				ids[i], failures[i] = openAt(repeatedPuts{store}, homeURL).EnsureIdentity(t.Context(), homeCluster)
+				ids[i], failures[i] = Ensure(t.Context(), openAt(repeatedPuts{store}, homeURL), homeCluster)
 			})
 		}
 		nodes.Wait()
@@ -142,20 +147,21 @@ func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
 	a := openAt(h.copyTo(h.store, ""), homeURL)
 	v, err := a.CurrentHead(t.Context())
 	h.check(err)
-	a.opts.Sleep = func(ctx context.Context, _ time.Duration) error {
+	write := func(ctx context.Context, _ time.Duration) error {
 		v.Counter++
 		_, err := a.PutHead(ctx, v.Head, v.ETag)
 		return err
 	}
-	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, ErrRunning) {
+	a = Reopen(a, func(o *archive.Options) { o.Sleep = write })
+	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, ErrRunning) {
 		t.Errorf("while it moves: %v", err)
 	}
 	v.Counter++
 	h.check(a.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a"}, Seen: v.Mark()}))
-	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, head.RolledBack) {
+	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, head.RolledBack) {
 		t.Errorf("rolled back: %v", err)
 	}
-	if _, err := a.Identity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+	if _, err := Read(t.Context(), a, homeCluster); !errors.Is(err, ErrCopy) {
 		t.Errorf("afterwards: %v", err)
 	}
 }
@@ -176,13 +182,13 @@ func TestABucketIsItselfThoughOneEndpointListsWholeSeconds(t *testing.T) {
 		h := &home{T: t}
 		h.store = h.newStore()
 		endpoints := []bucket.Bucket{h.store, wholeSeconds{h.store}}
-		made, err := openAt(endpoints[first], homeURL).EnsureIdentity(t.Context(), homeCluster)
+		made, err := Ensure(t.Context(), openAt(endpoints[first], homeURL), homeCluster)
 		h.check(err)
-		if id, err := openAt(endpoints[1-first], homeURL).Identity(t.Context(), homeCluster); err != nil || id != made {
+		if id, err := Read(t.Context(), openAt(endpoints[1-first], homeURL), homeCluster); err != nil || id != made {
 			t.Errorf("made at endpoint %d, and read at the other: %v", first, err)
 		}
 		h.clock.Add(1000)
-		if _, err := openAt(wholeSeconds{h.copyTo(h.newStore(), "")}, homeURL).Identity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+		if _, err := Read(t.Context(), openAt(wholeSeconds{h.copyTo(h.newStore(), "")}, homeURL), homeCluster); !errors.Is(err, ErrCopy) {
 			t.Errorf("a copy from the next second: %v", err)
 		}
 	}

@@ -1,4 +1,4 @@
-package archive
+package bootstrap
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // errImporting refuses to restore a state that has no key leases, though its keys name them.
@@ -16,13 +17,13 @@ var errImporting = errors.New("the cluster was still following etcd at that poin
 
 // ImportHistory is Import for a cluster that is to go on with its source's own revisions. Its history
 // is state, the records that history yields, which are of state's epoch, and an entry that opens the head's.
-func (a *Archive) ImportHistory(ctx context.Context, h head.Head, state *store.State, history func(yield func(entry.Record) error) error) (head.Head, error) {
-	h, err := a.putBase(ctx, h, state, alreadyLoaded)
+func ImportHistory(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, history func(yield func(entry.Record) error) error) (head.Head, error) {
+	h, err := putBase(ctx, a, h, state, alreadyLoaded)
 	if err != nil {
 		return head.Head{}, err
 	}
 	uploads, uploading := errgroup.WithContext(ctx)
-	uploads.SetLimit(partsInFlight)
+	uploads.SetLimit(archive.PartsInFlight)
 	var (
 		runs    []*head.Head // each names the chunks of one upload
 		records []entry.Record
@@ -32,11 +33,11 @@ func (a *Archive) ImportHistory(ctx context.Context, h head.Head, state *store.S
 	upload := func() {
 		run, own := &head.Head{Cluster: h.Cluster, Epoch: h.Epoch, Manifest: head.Manifest{Tip: after}}, records
 		runs, after, records, bytes = append(runs, run), records[len(records)-1].Position, nil, 0
-		uploads.Go(func() error { return a.extend(uploading, run, own) })
+		uploads.Go(func() error { return a.Extend(uploading, run, own) })
 	}
 	err = history(func(r entry.Record) error {
 		last = r.Position
-		if records, bytes = append(records, r), bytes+r.Size(); bytes >= int64(a.opts.PartBytes) {
+		if records, bytes = append(records, r), bytes+r.Size(); bytes >= int64(a.Options().PartBytes) {
 			upload()
 		}
 		return uploading.Err()
@@ -51,5 +52,5 @@ func (a *Archive) ImportHistory(ctx context.Context, h head.Head, state *store.S
 	for _, run := range runs {
 		h.Manifest = h.Extend(run.Chunks)
 	}
-	return h, a.putFirstHead(ctx, h)
+	return h, putFirstHead(ctx, a, h)
 }

@@ -1,4 +1,4 @@
-package archive
+package rebuild
 
 import (
 	"context"
@@ -10,23 +10,23 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
-
-// ErrHeadMoved says that somebody else has written the head.
-var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
 
 // UploadedTail returns the entries of the best run of chunks that goes on from h's tip.
 // A leader may have died before it named them, or the head that did may be lost.
 // Runs that end at one of but are passed over.
-func (a *Archive) UploadedTail(ctx context.Context, h *head.Head, but ...entry.Position) (tail []*entry.Entry, err error) {
+func UploadedTail(ctx context.Context, a *archive.Archive, h *head.Head, but ...entry.Position) (tail []*entry.Entry, err error) {
 	tip := h.Tip
-	endingAt, err := a.chunksBeyond(ctx, h.Cluster, tip)
+	endingAt, err := a.ChunksBeyond(ctx, h.Cluster, tip)
 	if err != nil {
 		return nil, err
 	}
 	best := head.Manifest{Floor: tip, Tip: tip}
 	for end := range endingAt {
-		if run := chainTo(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 && !slices.Contains(but, end) {
+		if run := chain.To(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 && !slices.Contains(but, end) {
 			best.Tip, best.Chunks = end, run
 		}
 	}
@@ -34,7 +34,7 @@ func (a *Archive) UploadedTail(ctx context.Context, h *head.Head, but ...entry.P
 		tail = append(tail, r.Entry)
 		return nil
 	})
-	if isDamage(err) {
+	if archive.IsDamage(err) {
 		return tail, nil // as far as it is sound
 	}
 	return tail, err
@@ -59,9 +59,9 @@ func (t Tail) Last() entry.Position {
 func (t Tail) Holds(p entry.Position) bool { return p == t.Last() || len(following(t.Entries, p)) > 0 }
 
 // Tails returns every branch that goes on from h's tip, in chunks or in one of the saved logs.
-func (a *Archive) Tails(ctx context.Context, h *head.Head, logs []head.SavedLog) (tails []Tail, _ error) {
+func Tails(ctx context.Context, a *archive.Archive, h *head.Head, logs []head.SavedLog) (tails []Tail, _ error) {
 	for seen := []entry.Position{h.Tip}; ; {
-		entries, err := a.UploadedTail(ctx, h, seen...)
+		entries, err := UploadedTail(ctx, a, h, seen...)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,7 @@ func (a *Archive) Tails(ctx context.Context, h *head.Head, logs []head.SavedLog)
 		if l.Last.Index <= h.Tip.Index || l.Last.Epoch < h.Tip.Epoch || slices.ContainsFunc(tails, func(t Tail) bool { return t.Holds(l.Last) }) {
 			continue
 		}
-		entries, err := a.readSavedLog(ctx, l)
+		entries, err := a.ReadSavedLog(ctx, l)
 		if err != nil {
 			return nil, err
 		}
@@ -105,18 +105,17 @@ func following(entries []*entry.Entry, at entry.Position) []*entry.Entry {
 // its epoch. The new head's history is the old one's, then tail, then a jump past
 // every revision that the old leader can have given out. It is released and has
 // no voters, so any node may take it at once. The manifest of over may come from WithBacklog.
-func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.Entry) (head.Head, error) {
+func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []*entry.Entry) (head.Head, error) {
 	// Chunks hold what each entry replaced, which only the state can tell.
 	state, v, err := a.Restore(ctx, nil)
 	if err != nil {
 		return head.Head{}, err
 	}
 	if v.ETag != over.ETag {
-		return head.Head{}, ErrHeadMoved
+		return head.Head{}, archive.ErrHeadMoved
 	}
-	r := restorer{Archive: a, state: state}
 	if over.Tip != v.Tip {
-		if err := r.replay(withRestoreRetries(ctx), over.Manifest); err != nil {
+		if state, err = a.Replay(ctx, over.Manifest, state); err != nil {
 			return head.Head{}, err
 		}
 	}
@@ -128,11 +127,11 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 	turns := v.LastEpoch() - v.Epoch // which it passes over as a bid does
 	h.Counter, h.Epoch, h.Skipped = h.Counter+uint64(turns)+1, max(h.LastEpoch(), h.SurveyedEpoch)+1, h.Skipped+turns
 	if over.Tip != v.Tip {
-		if err := a.foldAll(ctx, &h); err != nil {
+		if err := a.FoldAll(ctx, &h); err != nil {
 			return head.Head{}, err
 		}
 	}
-	return a.putRecovered(ctx, h, over.ETag, r.state, tail, 0)
+	return putRecovered(ctx, a, h, over.ETag, state, tail, 0)
 }
 
 // putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a
@@ -141,50 +140,50 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 //
 // The head itself carries the jump. So a recovery that is interrupted leaves only
 // copies of entries that were in some log, and nothing that could outrank a log.
-func (a *Archive) putRecovered(ctx context.Context, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
+func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
 	records := make([]entry.Record, len(tail))
 	for i, e := range tail {
 		state, records[i] = state.Apply(e)
 	}
 	h.Recovered = h.Epoch
-	h.SetWritten(a.opts.Now().UnixMilli())
+	h.SetWritten(a.Options().Now().UnixMilli())
 	h.Holder, h.Voters, h.Award, h.Released = head.Member{}, nil, head.Award{}, true
-	if err := a.extend(ctx, &h, records); err != nil {
+	if err := a.Extend(ctx, &h, records); err != nil {
 		return head.Head{}, err
 	}
-	body, err := a.jumpPast(ctx, max(state.Revision(), highest))
+	body, err := revisions.JumpPast(ctx, a, max(state.Revision(), highest))
 	if err != nil {
 		return head.Head{}, err
 	}
-	jump := finalRecord(&h, state, body)
+	jump := archive.FinalRecord(&h, state, body)
 	h.Manifest = h.Extend([]head.Chunk{a.InlineChunk(h.Cluster, h.Epoch, h.Tip, []entry.Record{jump})})
 
-	err = a.putHeadWithRetries(ctx, h, over)
+	err = a.PutHeadWithRetries(ctx, h, over)
 	if errors.Is(err, bucket.ErrConditionFailed) {
 		// What stood in the way may be an earlier attempt whose reply was lost.
-		err = a.checkLanded(ctx, &h)
+		err = checkLanded(ctx, a, &h)
 	}
 	if err != nil {
 		return head.Head{}, err
 	}
 	if err := a.UploadInline(ctx, h.Chunks); err != nil {
-		a.opts.Logger.Warn("only the new head holds the jump, until a leader uploads it", "error", err)
+		a.Options().Logger.Warn("only the new head holds the jump, until a leader uploads it", "error", err)
 	}
 	return h, nil
 }
 
 // checkLanded returns ErrHeadMoved unless the bucket's history has h's own jump. The
 // epoch cannot show that, since another recovery of the same head has the same one.
-func (a *Archive) checkLanded(ctx context.Context, h *head.Head) error {
+func checkLanded(ctx context.Context, a *archive.Archive, h *head.Head) error {
 	found, err := a.CurrentHead(ctx)
 	if err != nil {
 		return err
 	}
 	switch kinship, err := a.Kinship(ctx, found.Manifest, h.Tip); {
-	case err != nil || kinship == OnHistory:
+	case err != nil || kinship == archive.OnHistory:
 		return err
 	case found.Recovered >= h.Recovered:
-		return fmt.Errorf("another recovery came first, and may have kept less than this one would: %w", ErrHeadMoved)
+		return fmt.Errorf("another recovery came first, and may have kept less than this one would: %w", archive.ErrHeadMoved)
 	}
-	return ErrHeadMoved
+	return archive.ErrHeadMoved
 }

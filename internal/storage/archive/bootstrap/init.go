@@ -1,4 +1,4 @@
-package archive
+package bootstrap
 
 import (
 	"context"
@@ -7,25 +7,27 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 )
 
 // Init makes an empty cluster whose head is first, unless the bucket has a cluster, and returns
 // the id of the one that is there afterwards. It refuses a prefix that has the remains of one.
-func (a *Archive) Init(ctx context.Context, first head.Head) (cluster uint64, err error) {
+func Init(ctx context.Context, a *archive.Archive, first head.Head) (cluster uint64, err error) {
 	v, err := a.CheckedHead(ctx)
-	if head.IsLoss(err) && !errors.Is(err, ErrUnfinished) {
+	if head.IsLoss(err) && !errors.Is(err, archive.ErrUnfinished) {
 		return 0, fmt.Errorf("%w. %s. For a new cluster, use an empty prefix", err, head.Remedy)
 	}
 	if err != nil || v.Counter != 0 {
 		return v.Cluster, err
 	}
-	if err := bucket.CheckRights(ctx, a.bucket); err != nil {
+	if err := bucket.CheckRights(ctx, a.Bucket()); err != nil {
 		return 0, err
 	}
-	if err := bucket.Probe(ctx, a.bucket); err != nil {
+	if err := bucket.Probe(ctx, a.Bucket()); err != nil {
 		return 0, err
 	}
-	if err := a.putFirstHead(ctx, first); !errors.Is(err, ErrClusterExists) {
+	if err := putFirstHead(ctx, a, first); !errors.Is(err, ErrClusterExists) {
 		return first.Cluster, err
 	}
 	v, err = a.ExistingHead(ctx) // another call has won the race
@@ -33,8 +35,8 @@ func (a *Archive) Init(ctx context.Context, first head.Head) (cluster uint64, er
 }
 
 // putFirstHead makes the cluster exist, and then gives it its identity. If it is interrupted between the two, the first node does that.
-func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
-	err := a.putHeadWithRetries(ctx, h, "")
+func putFirstHead(ctx context.Context, a *archive.Archive, h head.Head) error {
+	err := a.PutHeadWithRetries(ctx, h, "")
 	if errors.Is(err, bucket.ErrConditionFailed) {
 		// What stood in the way may be an earlier attempt whose reply was lost.
 		var found head.Version
@@ -42,8 +44,8 @@ func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
 			return ErrClusterExists
 		}
 	}
-	if err == nil && a.opts.URL != "" {
-		_, err = a.EnsureIdentity(ctx, h.Cluster)
+	if err == nil && a.Options().URL != "" {
+		_, err = identity.Ensure(ctx, a, h.Cluster)
 	}
 	return err
 }

@@ -1,0 +1,114 @@
+// Package bootstrap makes a cluster in an empty bucket: from nothing, from another cluster's past, or from etcd's data.
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
+	"github.com/cairn-kv/cairn/internal/storage/archive/spool"
+)
+
+// ErrClusterExists says that a bucket already holds a cluster.
+var ErrClusterExists = errors.New("the bucket already holds a cluster")
+
+// CheckNoCluster returns ErrClusterExists unless Found may be called: the bucket holds no
+// cluster, with or without its head, but at most what an interrupted Found left.
+func CheckNoCluster(ctx context.Context, a *archive.Archive) error {
+	existing, err := a.CheckedHead(ctx)
+	switch {
+	case errors.Is(err, archive.ErrUnfinished):
+		return nil
+	case head.IsLoss(err):
+		return fmt.Errorf("%w, though %w", ErrClusterExists, err)
+	case err == nil && existing.Counter != 0:
+		return ErrClusterExists
+	}
+	return err
+}
+
+// Fork makes a new cluster, with that id, in the empty archive to, from a's state
+// at a moment. It returns the state that it forked, and the new head.
+//
+// The new cluster's revision is beyond any that the old one or an earlier fork has used, and
+// all before it is compacted, so a client that strays across is told to start
+// afresh. Of a, it changes only the ledger. It writes the head last, so if it is interrupted no
+// cluster exists yet, and it can be run again.
+func Fork(ctx context.Context, a *archive.Archive, to *archive.Archive, at archive.RestorePoint, cluster uint64) (*store.State, head.Head, error) {
+	if _, err := a.ExistingHead(ctx); err != nil {
+		return nil, head.Head{}, fmt.Errorf("source: %w", err)
+	}
+	if err := CheckNoCluster(ctx, to); err != nil {
+		return nil, head.Head{}, fmt.Errorf("destination: %w", err)
+	}
+	state, source, err := a.ConfirmedAt(ctx, at)
+	if err != nil {
+		return nil, head.Head{}, err
+	}
+	if state.Source().Importing() {
+		return nil, head.Head{}, errImporting
+	}
+	values, err := spool.Values(ctx, a, source.Manifest, archive.AllKeys(state))
+	if err != nil {
+		return nil, head.Head{}, err
+	}
+	defer values.Close()
+	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
+	h, err = found(ctx, to, h, state, values.Load, func() (entry.Body, error) { return revisions.JumpForFork(ctx, a, to, source.Tip.Revision) })
+	return state, h, err
+}
+
+// Import is Found for a state that was kept elsewhere. Its source has gone on since, if only
+// to end key leases, and watchers have seen those revisions. So it jumps, as a fork does.
+func Import(ctx context.Context, a *archive.Archive, h head.Head, state *store.State) (head.Head, error) {
+	return found(ctx, a, h, state, alreadyLoaded, func() (entry.Body, error) { return revisions.JumpPast(ctx, a, state.Revision()) })
+}
+
+// Found makes a cluster in an empty archive: its history is state, followed by
+// one entry with that body. Of h it takes Cluster, Lease, Replicas and Quorum.
+// The head that it writes is released and has no voters, so any node may take it
+// at once. The state must have its large values loaded, as a Seed's has.
+func Found(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
+	return found(ctx, a, h, state, alreadyLoaded, func() (entry.Body, error) { return body, nil })
+}
+
+func alreadyLoaded(context.Context, []*entry.KeyValue, []byte) error { return nil }
+
+// found asks for the last entry only after the long upload, so that attempts which fail there use up no revisions.
+func found(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, load archive.Loader, last func() (entry.Body, error)) (head.Head, error) {
+	h, err := putBase(ctx, a, h, state, load)
+	if err != nil {
+		return head.Head{}, err
+	}
+	body, err := last()
+	if err != nil {
+		return head.Head{}, err
+	}
+	if err := a.Extend(ctx, &h, []entry.Record{archive.FinalRecord(&h, state, body)}); err != nil {
+		return head.Head{}, err
+	}
+	return h, putFirstHead(ctx, a, h)
+}
+
+// putBase uploads the state at which a new cluster's history starts, and returns a first head that names it.
+func putBase(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, load archive.Loader) (head.Head, error) {
+	at, now := state.Position(), a.Options().Now().UnixMilli()
+	h = head.Head{
+		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
+		Counter: 1, Epoch: at.Epoch + 1, Released: true, Written: now,
+		Manifest: head.Manifest{Tip: at},
+	}
+	if at.Index > 0 {
+		snapshot, err := a.PutSnapshot(ctx, h, state, load)
+		if err != nil {
+			return head.Head{}, err
+		}
+		h.Floor, h.Snapshots = at, []head.Snapshot{snapshot}
+	}
+	return h, nil
+}

@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// Most tests are outside the package, since their fixture imports it. This is what they need from inside.
+
+func (a *Archive) Tune() *Options            { return &a.opts }
+func (a *Archive) SetBucket(b bucket.Bucket) { a.bucket = b }
+func (a *Archive) ForgetTables()             { a.tables = newLRU[string, *table](a.opts.tablesBytes()) }
+func (a *Archive) Harm() damageSet           { return a.damage.harm }
+func (k *Maintainer) Policy() Policy         { return k.policy }
+func DecodeRecords(raw []byte)               { _, _ = (&Scratch{raw: raw}).decodeRecords(true) }
+
+func (a *Archive) IndexTable(ctx context.Context, x head.Index) (*table, error) {
+	return a.table(ctx, source{index: x})
+}
+
+func (a *Archive) IndexKeys(ctx context.Context, x head.Index) (keyList, error) {
+	return a.keys(ctx, source{index: x})
+}
+
+const AttemptsMax = attemptsMax
+const CheckInterval = checkInterval
+const DiskBlockBytes = diskBlockBytes
+const EarlierVersion = earlierVersion
+const FlushLagMax = flushLagMax
+const FormatVersion = formatVersion
+const InlineIdleMax = inlineIdleMax
+const ObjectsPerRound = objectsPerRound
+const RebuildPause = rebuildPause
+const ReplayEntriesMax = replayEntriesMax
+const RunBytesMin = runBytesMin
+const SectionHeaderBytes = sectionHeaderBytes
+const SnapshotRest = snapshotRest
+const TrailerBytes = trailerBytes
+
+func (a *Archive) Indexes(ctx context.Context, m head.Manifest) ([]head.Index, error) {
+	return a.indexes(ctx, m)
+}
+func (a *Archive) LiveObjects(ctx context.Context, m head.Manifest) (map[string]int64, error) {
+	return a.liveObjects(ctx, m)
+}
+func (a *Archive) NewSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
+	return a.newSnapshotWriter(state, load, cluster, epoch, serial)
+}
+func (a *Archive) PreludeFor(ctx context.Context, m head.Manifest, s head.Snapshot) (p head.Prelude, ok bool, err error) {
+	return a.preludeFor(ctx, m, s)
+}
+func (a *Archive) WholePrelude(ctx context.Context, p head.Prelude) (head.Manifest, error) {
+	return a.wholePrelude(ctx, p)
+}
+func (a *Archive) WriteIndex(ctx context.Context, m head.Manifest, epoch entry.Epoch, serial uint64) (head.Index, error) {
+	return a.writeIndex(ctx, m, epoch, serial)
+}
+func (k *Maintainer) Compact(ctx context.Context) error { return k.compact(ctx) }
+func (k *Maintainer) NextSerial() uint64                { return k.nextSerial() }
+func (o *Options) DecodeAhead() int                     { return o.decodeAhead() }
+func (p Policy) IsDue(newest head.Snapshot, chunks int, weight int64, entries entry.Index) bool {
+	return p.isDue(newest, chunks, weight, entries)
+}
+func (s section) Unpack(buf []byte) ([]byte, error) { return s.unpack(buf) }
+func (w *snapshotWriter) Write(ctx context.Context, bytes int64) (done bool, err error) {
+	return w.write(ctx, bytes)
+}
+
+type DamageSet = damageSet
+type KeyList = keyList
+
+var AppendRecord = appendRecord
+var AppendSection = appendSection
+var KeysOf = keysOf
+var MergeKeys = mergeKeys
+var NewestSnapshot = newestSnapshot
+var SectionChecksum = sectionChecksum
+var SplitSections = splitSections

@@ -1,0 +1,6 @@
+package identity
+
+var (
+	CloseOriginal = closeOriginal
+	IdentityName  = identityName
+)

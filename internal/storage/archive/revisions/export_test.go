@@ -1,0 +1,9 @@
+package revisions
+
+const (
+	BlockReserve = blockReserve
+	LargeBlock   = largeBlock
+	SmallBlock   = smallBlock
+)
+
+var ReadLedger = readLedger
