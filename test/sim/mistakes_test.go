@@ -172,8 +172,6 @@ var mistakes = []mistake{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 38, edits: []edit{
 		{"storage/archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
-	{name: "voters are named while entries are only inside the head", story: "TestNoVotersAreNamedWhileEntriesAreOnlyInsideTheHead", edits: []edit{
-		{"replication/protocol/flush.go", "l.gainsVoters() && !l.uploadInline()", "false"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 18, edits: []edit{
 		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 

@@ -310,28 +310,6 @@ func TestWritesConfirmedInsideTheHeadOutliveTheOnlyNode(t *testing.T) {
 	})
 }
 
-func TestNoVotersAreNamedWhileEntriesAreOnlyInsideTheHead(t *testing.T) {
-	p := usualPlan(3, 3)
-	p.requestGap = 100 * ms
-	tell(t, p, func(w *world) {
-		leader := w.holder()
-		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
-		for _, n := range others {
-			n.kill()
-			n.wipeDisk()
-		}
-		for deadline := w.now + 20*second; w.head.InlineBytes() == 0; w.runFor(10 * ms) {
-			w.expect(w.now < deadline, "the head carries a chunk")
-		}
-		for _, n := range others {
-			n.start()
-		}
-		for deadline := w.now + 10*second; len(w.head.Voters) < 3; w.runFor(10 * ms) {
-			w.expect(w.now < deadline, "there are three voters")
-		}
-	})
-}
-
 func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		n := w.follower()

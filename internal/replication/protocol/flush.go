@@ -20,8 +20,8 @@ type flusher struct {
 	lastPut    MonoTime
 	stalledFor time.Duration // since then
 
-	inlineUploaded entry.Index // the inline chunks through this have their objects
-	shedAt         MonoTime    // not before
+	inlineUploaded bool     // the inline chunks have their objects, and no more will be cut
+	shedAt         MonoTime // not before
 }
 
 type amendment struct {
@@ -98,9 +98,9 @@ func (l *leader) flush() {
 
 // fitsInHead reports whether, in bucket mode, what is not yet cut can ride in the
 // head itself, and so be confirmed by one put rather than two. A node that is
-// stopping, or is about to name voters, cuts no such chunks: see uploadInline.
+// stopping cuts no such chunks: see shedInline.
 func (l *leader) fitsInHead() bool {
-	if len(l.head.Voters) > 0 || l.gainsVoters() || l.departure.requested || l.cut == l.log.last() || len(l.spill.chunks) > 0 {
+	if len(l.head.Voters) > 0 || l.departure.requested || l.cut == l.log.last() || len(l.spill.chunks) > 0 {
 		return false
 	}
 	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut.Index)
@@ -121,42 +121,16 @@ func (l *leader) cutInline() {
 	l.cut = c.Last
 }
 
-// gainsVoters reports whether a cluster that has no voters is about to have some.
-func (l *leader) gainsVoters() bool {
-	return len(l.head.Voters) == 0 && l.change != nil && len(l.change.voters) > 0
-}
-
-// lastInline returns the end of the last inline chunk, in the head or on its way there, or 0.
-func (l *leader) lastInline() (last entry.Index) {
-	for _, c := range l.head.Chunks {
-		if c.Inline != "" {
-			last = c.Last.Index
-		}
-	}
-	for _, u := range l.uploads {
-		if u.chunk != nil && u.chunk.Inline != "" {
-			last = u.chunk.Last.Index
-		}
-	}
-	return last
-}
-
-// uploadInline sets out to upload the inline chunks, and reports whether that is done. The bucket
-// then loses no entry if it loses its head. The last node waits for that before it stops. A leader
-// does before it names voters: one that has restored from this head lacks those entries on its
-// disk, and all that it goes on to hold would be of no use without them.
+// uploadInline sets out to upload the inline chunks of a cluster that is stopping,
+// with all flushed, and reports whether that is done. A bucket at rest then
+// has every entry in an object, and loses none if it loses its head.
 func (l *leader) uploadInline() bool {
-	last := l.lastInline()
-	if last <= l.inlineUploaded {
+	if l.inlineUploaded || l.head.InlineBytes() == 0 {
 		return true
 	}
-	if last <= l.head.Tip.Index && l.now >= l.shedAt && l.mayUpload() {
+	if l.now >= l.shedAt && l.mayUpload() {
 		l.shedAt = l.now + l.BucketTimeout
-		l.env.UploadInline(l.epoch, l.head.Chunks, func(err error) {
-			if err == nil {
-				l.inlineUploaded, l.shedAt = max(l.inlineUploaded, last), 0
-			}
-		})
+		l.env.UploadInline(l.epoch, l.head.Chunks, func(err error) { l.inlineUploaded = l.inlineUploaded || err == nil })
 	}
 	return false
 }
@@ -172,9 +146,6 @@ func (l *leader) updateHead(urgent bool) {
 		amended++
 	}
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
-	if l.gainsVoters() && !l.uploadInline() {
-		changed = false
-	}
 	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
 	asked := l.asked != nil && l.asked.counter == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
