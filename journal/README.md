@@ -554,4 +554,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F120](bug-F120-one-bad-read-of-the-head.md) One read of the head that changed on the way halted a node
 - [F121](bug-F121-uploads-of-an-ended-epoch.md) A deposed leader's uploads kept their memory
 - [F122](bug-F122-a-slow-replay-of-small-chunks.md) A node that replayed many small chunks was not ready in time (the simulation's fault)
+- [815](815-entries-that-only-the-head-had.md) A recovery lost everything after entries that only the head had
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

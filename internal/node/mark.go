@@ -48,9 +48,11 @@ func (m *member) writeMarks(ctx context.Context) {
 		case <-ctx.Done():
 		case <-m.headChanged:
 		}
+		h := m.head.Load()
 		// A disk that is really failing is reported by the log's writes.
-		if err := writeMark(m.DataDir, m.head.Load().Mark()); err != nil {
+		if err := writeMark(m.DataDir, h.Mark()); err != nil {
 			m.logger.Debug("cannot note the newest head on the disk", "error", err)
 		}
+		m.keepInline(h, len(h.Voters) > 0) // only voters have a backlog
 	}
 }

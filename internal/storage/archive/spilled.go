@@ -135,23 +135,27 @@ func (r *restorer) replaySpilled(ctx context.Context) error {
 // lead from there to a saved log, so a recovery finds them all. It gives up once a leader flushes again.
 func (a *Archive) saveSpilled(ctx context.Context, seen head.Mark) error {
 	spilled := a.Spilled()
-	for _, c := range endingAfter(spilled.Chunks, seen.Tip.Index) {
+	chunks := endingAfter(spilled.Chunks, seen.Tip.Index)
+	if len(chunks) == 0 {
+		return nil
+	}
+	save := func(ctx context.Context, c head.Chunk) (struct{}, error) {
 		if a.Spilled().Floor.Index > max(spilled.Floor.Index, seen.Tip.Index) {
-			return ErrSpillTrimmed
+			return struct{}{}, ErrSpillTrimmed
 		}
 		after := c.After
 		if after.Index < seen.Tip.Index {
 			after = seen.Tip
 		}
-		err := a.Retry(ctx, func() error {
+		return struct{}{}, a.Retry(ctx, func() error {
 			_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
 			return err
 		})
-		if errors.Is(err, errDiverged) {
-			return nil // the spill is from before a recovery
-		} else if err != nil {
-			return err
-		}
 	}
-	return nil
+	if _, err := save(ctx, chunks[0]); errors.Is(err, errDiverged) {
+		return nil // the spill is from before a recovery
+	} else if err != nil {
+		return err
+	}
+	return pipeline(ctx, a, chunks[1:], func(c head.Chunk) int64 { return 2 * c.Bytes }, save, func(struct{}) error { return nil })
 }
