@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
@@ -73,7 +73,7 @@ func proxyCommand() *cobra.Command {
 	// that would refuse them. Turn it on only where the network is trusted. What it saves was not measured.
 	// See journal/420-strangers.md.
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "trust the network: serve other machines without TLS, and let their callers in as the proxy itself is let in")
-	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
+	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", frontend.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
 	for _, r := range []quota.Resource{quota.Connections, quota.Streams} {
 		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -68,7 +69,7 @@ func DefaultConfig() Config {
 		DeleteGrace: archive.DefaultDeleteGrace, OutageLease: protocol.DefaultOutageLease,
 	}
 	c.Policy.SnapshotBytes = archive.DefaultSnapshotBytes
-	c.API.MaxTxnOps, c.API.MaxRequestBytes = etcdapi.DefaultMaxTxnOps, etcdapi.DefaultMaxRequestBytes
+	c.API.MaxTxnOps, c.API.MaxRequestBytes = etcdapi.DefaultMaxTxnOps, frontend.DefaultMaxRequestBytes
 	c.Watch.ProgressInterval = watch.DefaultProgressInterval
 	return c
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
@@ -35,7 +36,7 @@ func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T)
 		r, h := new(leaderlessRole), history.New(nil, history.Options{})
 		r.status.Store(protocol.Status{Restoring: true})
 		open := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
-		listener, err := etcdapi.Listen("127.0.0.1:0", open, nil, func() (bool, string) { return acceptsClients(r, h), "" })
+		listener, err := frontend.Listen("127.0.0.1:0", open, nil, func() (bool, string) { return acceptsClients(r, h), "" })
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // A rule says whether a state allows a caller something. It is asked only while
@@ -78,7 +79,7 @@ func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Ca
 
 func (s *Server) checkAccess(ctx context.Context, state *store.State, may rule) (auth.Caller, auth.Refusal) {
 	if !state.Policy().Enabled() {
-		if IsStranger(ctx) {
+		if frontend.IsStranger(ctx) {
 			return auth.Caller{}, auth.Stranger
 		}
 		return auth.Caller{}, auth.Allowed
@@ -101,9 +102,9 @@ func (s *Server) identify(ctx context.Context, state *store.State) (caller auth.
 	if len(tokens) == 0 {
 		tokens = incoming.Values(ctx, rpctypes.TokenFieldNameSwagger)
 	}
-	switch c := connectionOf(ctx); {
-	case len(tokens) == 0 && c != nil && !IsStranger(ctx): // a proxy lends a stranger nothing
-		caller.Name = c.user
+	switch certified, direct := frontend.CertifiedUser(ctx); {
+	case len(tokens) == 0 && direct && !frontend.IsStranger(ctx): // a proxy lends a stranger nothing
+		caller.Name = certified
 	case len(tokens) > 0 && tokens[0] != extension.AnonymousToken:
 		caller, refusal = s.verifyToken(state, strings.TrimPrefix(tokens[0], "Bearer "))
 	}
@@ -142,4 +143,43 @@ func (s *Server) rememberCaller(ctx context.Context) context.Context {
 	ctx = context.WithValue(ctx, streamCallerKey{}, new(streamCaller))
 	s.checkAccess(ctx, s.history.Current(), anyone)
 	return ctx
+}
+
+func (s *Server) userOfCall(ctx context.Context) (name string, anonymous bool) {
+	state := s.history.Current()
+	if state == nil {
+		return "", false
+	}
+	caller, refusal := s.checkAccess(ctx, state, anyUser)
+	if refusal != auth.Allowed {
+		return "", true
+	}
+	return caller.Name, false
+}
+
+func (s *Server) vet(ctx context.Context) error {
+	if s.history.Current() == nil {
+		if err := s.sync(ctx); err != nil {
+			return err
+		}
+	}
+	_, _, err := s.authorize(ctx, anyUser)
+	return err
+}
+
+// refuseStranger stops a stranger's call before its handler, while authentication is off. It spares
+// probes, and the calls that a client or a proxy makes before it has a token.
+func (s *Server) refuseStranger(ctx context.Context, method string) error {
+	switch {
+	case s.history.Current().Policy().Enabled() || !frontend.IsStranger(ctx):
+		return nil
+	case method == pb.Auth_Authenticate_FullMethodName, method == extension.FollowPath,
+		strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/"):
+		return nil
+	}
+	_, _, err := s.authorize(ctx, anyUser)
+	if err != nil {
+		s.warnings.Do(func() { s.options.Logger.Warn("refusing a caller without credentials", "error", err) })
+	}
+	return err
 }

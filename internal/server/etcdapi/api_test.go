@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // A fixture is a served node and the stock client.
@@ -102,7 +103,7 @@ func TestBadRequestsGetEtcdsErrorsAndChangeNothing(t *testing.T) {
 		{failure(f.Put(ctx, "a", "", clientv3.WithIgnoreLease(), clientv3.WithLease(1))), rpctypes.ErrLeaseProvided},
 		{failure(f.Put(ctx, "b", "", clientv3.WithIgnoreValue())), rpctypes.ErrKeyNotFound},
 		{failure(f.Put(ctx, "a", "", clientv3.WithLease(2))), rpctypes.ErrLeaseNotFound},
-		{failure(f.Put(ctx, "a", strings.Repeat("v", etcdapi.DefaultMaxRequestBytes))), rpctypes.ErrRequestTooLarge},
+		{failure(f.Put(ctx, "a", strings.Repeat("v", frontend.DefaultMaxRequestBytes))), rpctypes.ErrRequestTooLarge},
 		{failure(f.Get(ctx, "a", clientv3.WithRev(1))), rpctypes.ErrCompacted},
 		{failure(f.Get(ctx, "a", clientv3.WithRev(3))), rpctypes.ErrFutureRev},
 		{failure(f.kv().Range(ctx, &pb.RangeRequest{Key: []byte("a"), SortOrder: 9})), rpctypes.ErrInvalidSortOption},

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // These must not be etcd's errors. Its Go client signs in for each stream that
@@ -71,7 +72,7 @@ func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte
 		}
 		return hash, nil
 	}
-	err = clientOf(ctx).Do(ctx, quota.Hashing, 1, func() (err error) {
+	err = frontend.AccountOf(ctx).Do(ctx, quota.Hashing, 1, func() (err error) {
 		hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 		return err
 	})

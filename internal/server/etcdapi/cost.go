@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // Costly requests wait in their client's queue (see quota.Work), so that a flood of them
@@ -162,19 +163,19 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 	switch {
 	case units == 0:
 		return s.backend.Submit(ctx, p)
-	case cheap && !s.takeCheapWrite(clientOf(ctx), &p, units):
+	case cheap && !s.takeCheapWrite(frontend.AccountOf(ctx), &p, units):
 		return store.Result{Refusal: store.Overloaded}, nil
 	case cheap:
-		defer func() { s.endCheapWrite(clientOf(ctx), units, v, err) }()
+		defer func() { s.endCheapWrite(frontend.AccountOf(ctx), units, v, err) }()
 		return s.submitThroughFlood(ctx, p)
 	}
-	modest := clientOf(ctx).AddCostlyWrites(units)-units < modestCostlyMax && clientOf(ctx).AddWrites(0) < modestWritesMax
-	defer clientOf(ctx).AddCostlyWrites(-units)
+	modest := frontend.AccountOf(ctx).AddCostlyWrites(units)-units < modestCostlyMax && frontend.AccountOf(ctx).AddWrites(0) < modestWritesMax
+	defer frontend.AccountOf(ctx).AddCostlyWrites(-units)
 	if !s.door.Enter(roomFor(&p, modest)) {
 		return store.Result{Refusal: store.Overloaded}, nil
 	}
 	defer func() { s.leaveDoor(v, err) }()
-	late := clientOf(ctx).Do(ctx, quota.Writing, units, func() error {
+	late := frontend.AccountOf(ctx).Do(ctx, quota.Writing, units, func() error {
 		v, err = s.submitThroughFlood(ctx, p)
 		return nil
 	})
@@ -202,7 +203,7 @@ func turnedAway(v store.Result, err error) bool {
 // resubmit submits a modest client's write again, which the line has turned away with v, as it
 // does whoever has waited long. It stops in time for the last copy to be answered.
 func (s *Server) resubmit(ctx context.Context, p store.Proposal, began time.Time, v store.Result) (_ store.Result, err error) {
-	account, counted := clientOf(ctx), false
+	account, counted := frontend.AccountOf(ctx), false
 	for ; ; v, err = s.backend.Submit(ctx, p) {
 		if !turnedAway(v, err) || account.AddWrites(0) > modestWritesMax || time.Since(began) > s.options.WriteTimeout/4*3 {
 			return v, err
@@ -237,7 +238,7 @@ func readInTurn(ctx context.Context, c cost, read func() error) error {
 	case c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit <= cheapMax && !c.rangesPast:
 		return read()
 	case c.readsPast || c.rangesPast:
-		return clientOf(ctx).Do(ctx, quota.ReadingPast, 1, read)
+		return frontend.AccountOf(ctx).Do(ctx, quota.ReadingPast, 1, read)
 	}
-	return clientOf(ctx).Do(ctx, quota.Reading, 1, read)
+	return frontend.AccountOf(ctx).Do(ctx, quota.Reading, 1, read)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // ImportPath is the stream on which `cairn import --follow` feeds a cluster: see docs/reference/formats/import.md.
@@ -52,7 +53,7 @@ var importService = grpc.ServiceDesc{
 // importNext carries out one command, which comes in pieces and ends with an empty one.
 func (s *Server) importNext(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	room := clientOf(ctx).Room()
+	room := frontend.AccountOf(ctx).Room()
 	defer room.Release()
 	var encoded []byte
 	for {
@@ -67,7 +68,7 @@ func (s *Server) importNext(stream grpc.ServerStream) error {
 			return refusalErrors[store.TooLarge]
 		}
 		if !room.TryGrow(int64(len(encoded))) {
-			return limitError(errors.New("no room for the import's next revisions"))
+			return frontend.LimitError(errors.New("no room for the import's next revisions"))
 		}
 	}
 	refusal, err := s.submitImport(ctx, encoded)

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
@@ -275,11 +276,11 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	if err != nil {
 		return nil, err
 	}
-	if decoded := int64(ops) * decodedOpBytes; decoded > responseBytesFree {
-		if err := clientOf(ctx).Take(quota.Bytes, decoded); err != nil {
-			return nil, limitError(err)
+	if decoded := int64(ops) * decodedOpBytes; decoded > frontend.ResponseBytesFree {
+		if err := frontend.AccountOf(ctx).Take(quota.Bytes, decoded); err != nil {
+			return nil, frontend.LimitError(err)
 		}
-		defer clientOf(ctx).Release(quota.Bytes, decoded)
+		defer frontend.AccountOf(ctx).Release(quota.Bytes, decoded)
 	}
 	if !requestid.Writes(r) {
 		return s.query(ctx, r, serializable(r))
@@ -309,7 +310,7 @@ func (s *Server) checkWritingTxn(ctx context.Context, c *store.Command, ops int)
 	if ops <= s.options.MaxTxnOps {
 		err = validateDistinct(c.Txn)
 	} else {
-		err = clientOf(ctx).Do(ctx, quota.Decoding, 1, func() error { return validateDistinct(c.Txn) })
+		err = frontend.AccountOf(ctx).Do(ctx, quota.Decoding, 1, func() error { return validateDistinct(c.Txn) })
 	}
 	if err == nil && c.TxnBytes() > s.options.MaxRequestBytes {
 		_, _, badToken := s.authorize(ctx, anyone) // which etcd finds first

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 type leaseService struct {
@@ -54,7 +55,7 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 	switch err := h.finish(ctx, renewalRound{ids: []int64{response.ID}}); {
 	case err == nil:
 	case ctx.Err() != nil:
-		return nil, errUnknown // the next copy may get the response
+		return nil, frontend.ErrUnknown // the next copy may get the response
 	case p.Repeat:
 		return nil, withoutResponse(v, err)
 	default:
@@ -107,7 +108,7 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 		// The leader's clock has gone on while this node caught up with its answer.
 		response.TTL = lease.SecondsLeft(max(v.Clock+time.Since(began).Milliseconds(), state.Stamp().Clock))
 		if r.Keys {
-			err = clientOf(ctx).Do(ctx, quota.Reading, 1, func() error {
+			err = frontend.AccountOf(ctx).Do(ctx, quota.Reading, 1, func() error {
 				response.Keys = slices.Collect(state.LeaseKeys(r.ID))
 				return nil
 			})
@@ -120,7 +121,7 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 	if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
-	done, err := clientOf(ctx).Begin(ctx, quota.Reading, 1)
+	done, err := frontend.AccountOf(ctx).Begin(ctx, quota.Reading, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -15,10 +15,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
-
-// Clients choose features by version, so Cairn gives that of the API it speaks.
-var minorVersion = version.Cluster(version.Version) + ".0"
 
 // emptyStoreBytes is added to the size that Status gives: clients take 0 for a fault.
 const emptyStoreBytes = 4096
@@ -35,7 +33,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 	response := &pb.StatusResponse{
 		Header:           s.header(state.Revision()),
 		Version:          version.Version,
-		StorageVersion:   minorVersion,
+		StorageVersion:   frontend.MinorVersion,
 		DbSize:           size,
 		DbSizeInUse:      size,
 		DbSizeQuota:      cluster.Quota.Bytes,

@@ -55,7 +55,7 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 // finishSlowly runs the second half of a call on its goroutine. It passes through what a whole call would, but is not admitted again.
 func (s *Server) finishSlowly(ctx context.Context, request any, half func(context.Context) (any, error)) (any, error) {
 	info := &grpc.UnaryServerInfo{FullMethod: grpcserver.CallOf(ctx).Method()}
-	return s.intercepted(s.handleAdmitted)(ctx, request, info, func(ctx context.Context, _ any) (any, error) { return half(ctx) })
+	return s.Intercepted(s.handleAdmitted)(ctx, request, info, func(ctx context.Context, _ any) (any, error) { return half(ctx) })
 }
 
 // A promptWrite is a suspended write.

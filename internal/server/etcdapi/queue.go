@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -132,7 +133,7 @@ func (q lockQueue) withdraw(ctx context.Context, p waiter, put int64, failure er
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
 	if _, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)}); err != nil {
-		return errUnknown // the key may stay for as long as its lease, so the call was not simply refused
+		return frontend.ErrUnknown // the key may stay for as long as its lease, so the call was not simply refused
 	}
 	return failure
 }
@@ -277,7 +278,7 @@ func (q lockQueue) watchEvents(ctx context.Context, r watch.Request, f func(*mvc
 	}
 	stream := q.hub.NewStream()
 	defer stream.Close()
-	stream.Account = clientOf(ctx)
+	stream.Account = frontend.AccountOf(ctx)
 	if err := stream.Watch(ctx, r); err != nil {
 		return err
 	}

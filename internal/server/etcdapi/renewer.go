@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *Server) askToRenew(ctx context.Context, round *renewalRound, margin tim
 		if err != nil {
 			return nil, err
 		}
-		if err := clientOf(ctx).Do(ctx, quota.Renewing, int64(len(round.ids)), func() error {
+		if err := frontend.AccountOf(ctx).Do(ctx, quota.Renewing, int64(len(round.ids)), func() error {
 			s.joinBatch(round, caller, margin, nil)
 			select {
 			case token := <-round.batch.done:

@@ -4,20 +4,16 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net/http"
-	"strconv"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // resolveService is written by hand: its one call needs no messages of its own.
@@ -37,32 +33,6 @@ var resolveService = grpc.ServiceDesc{
 			})
 		},
 	}},
-}
-
-// resolveJSONPath is where the gateway serves Resolve. It takes {"id": "..."}, and answers {"revision": "..."}.
-const resolveJSONPath = "/v3/cairn/resolve"
-
-// registerResolveHandler is for Resolve what etcd's generated functions are for its own calls.
-func registerResolveHandler(_ context.Context, api *runtime.ServeMux, conn *grpc.ClientConn) error {
-	return api.HandlePath(http.MethodPost, resolveJSONPath, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
-		in, out := runtime.MarshalerForRequest(api, r)
-		fail := func(err error) { runtime.HTTPError(r.Context(), api, out, w, r, err) }
-		ctx, err := runtime.AnnotateContext(r.Context(), api, r, requestid.ResolvePath)
-		if err != nil {
-			fail(err)
-			return
-		}
-		body, revision := new(structpb.Struct), new(wrapperspb.Int64Value)
-		if err := in.NewDecoder(r.Body).Decode(body); err != nil {
-			fail(status.Errorf(codes.InvalidArgument, `cairn: the body is not {"id": "..."}: %v`, err))
-			return
-		}
-		if err := conn.Invoke(ctx, requestid.ResolvePath, wrapperspb.String(body.Fields["id"].GetStringValue()), revision); err != nil {
-			fail(err)
-			return
-		}
-		writeJSON(w, http.StatusOK, map[string]string{"revision": strconv.FormatInt(revision.Value, 10)})
-	})
 }
 
 func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Value, error) {
@@ -124,7 +94,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	}
 	state := s.history.Current()
 	if state == nil {
-		return errUnknown
+		return frontend.ErrUnknown
 	}
 	caller, refusal := s.checkAccess(ctx, state, anyUser)
 	if v, found := state.Remembered(ownedBy(id, caller, refusal)); found {
@@ -132,7 +102,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	}
 	switch {
 	case status.Code(err) == codes.Unavailable: // there is no leader to ask
-		return errUnknown
+		return frontend.ErrUnknown
 	case refusal != auth.Allowed: // clients sign in again on exactly this error, which speaks only of this copy
 		return refusal.Err()
 	}
@@ -145,18 +115,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	case errors.Is(unsettled, requestid.ErrTooOld) || errors.Is(unsettled, refusalErrors[store.SinceAhead]):
 		return unsettled
 	}
-	return errUnknown
-}
-
-// invitingNoSecondWrite returns an interceptor that applies requestid.WithoutID to another's errors.
-func invitingNoSecondWrite(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
-	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		response, err := next(ctx, request, info, handler)
-		if err != nil && requestid.TakesID(info.FullMethod, request) && len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) == 0 {
-			err = requestid.WithoutID(err)
-		}
-		return response, err
-	}
+	return frontend.ErrUnknown
 }
 
 // nobody is an owner that finds only the receipts that hold for all users, whereas 0 would find everyone's.

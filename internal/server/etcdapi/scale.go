@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -38,9 +39,9 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 		return source(ctx, kvs)
 	}
 	// Whatever the limit, there is room for a key or two.
-	sc.weightMax = max(call.Account().Share(quota.Bytes), 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
+	sc.weightMax = max(call.Account().Share(quota.Bytes), 2*int64(s.options.MaxRequestBytes+frontend.MessageOverheadBytes))
 	if hurried { // so it takes little time, and no room
-		sc.weightMax = responseBytesFree - 1
+		sc.weightMax = frontend.ResponseBytesFree - 1
 	}
 	for {
 		sc.weight = 0
@@ -55,11 +56,11 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 			return err
 		case sc.weight > sc.weightMax:
 			sc.room.Release()
-			return oversizeError{call.Account().Refuse(quota.Bytes)}
+			return frontend.OversizeError{Err: call.Account().Refuse(quota.Bytes)}
 		}
 		// Doubling bounds the runs of a response that shows its size bit by bit.
-		if err := s.await(ctx, &sc.room, min(max(sc.weight, 2*sc.room.Bytes()), sc.weightMax)); err != nil {
-			return cmp.Or(ctx.Err(), error(oversizeError{err}))
+		if err := s.Await(ctx, &sc.room, min(max(sc.weight, 2*sc.room.Bytes()), sc.weightMax)); err != nil {
+			return cmp.Or(ctx.Err(), error(frontend.OversizeError{Err: err}))
 		}
 	}
 }
@@ -94,15 +95,8 @@ type scale struct {
 // Weigh implements store.Scale.
 func (sc *scale) Weigh(bytes int64) error {
 	sc.weight += bytes
-	if sc.weight <= sc.weightMax && (sc.weight < sc.room.Bytes()+responseBytesFree || sc.room.TryGrow(sc.weight)) {
+	if sc.weight <= sc.weightMax && (sc.weight < sc.room.Bytes()+frontend.ResponseBytesFree || sc.room.TryGrow(sc.weight)) {
 		return nil
 	}
 	return errNoRoom
-}
-
-// An oversizeError is why there is no room for a response.
-type oversizeError struct{ error }
-
-func (o oversizeError) Error() string {
-	return o.error.Error() + "; read a large range with a limit, or by RangeStream"
 }

@@ -1,5 +1,5 @@
-// Package etcdapi serves etcd's v3 API: its gRPC services, and on the same port
-// its JSON gateway. It validates and translates. What a request means is package
+// Package etcdapi serves etcd's v3 API: its gRPC services, behind a
+// frontend.Frontend. It validates and translates. What a request means is package
 // store's business, and how it is replicated is the Backend's.
 package etcdapi
 
@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -28,27 +29,19 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// The defaults of Options. The limits are etcd's.
+// The defaults of Options. The limit is etcd's.
 const (
-	DefaultMaxTxnOps       = 128
-	DefaultMaxRequestBytes = 1536 << 10
-	// DefaultWriteTimeout outlasts the slowest takeover, which waits for a
-	// leader lease to lapse.
-	DefaultWriteTimeout = 20 * time.Second
+	DefaultMaxTxnOps = 128
 	// DefaultReadTimeout is shorter: etcd's clients try a read elsewhere.
 	DefaultReadTimeout = 7 * time.Second
 	// DefaultRenewalOverlap is many trips to the leader, and a small part of the shortest key lease.
 	DefaultRenewalOverlap = 200 * time.Millisecond
-)
-
-const (
-	// A message up to this much over the limit gets etcd's error, not gRPC's.
-	messageOverheadBytes = 512 << 10
 )
 
 // Options configures a Server. A zero field means its default.
@@ -59,22 +52,6 @@ type Options struct {
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	RenewalOverlap  time.Duration // after which a renewal of key leases no longer holds up the next
 	TokenTTL        time.Duration // that a token lasts after its last use
-	Limits          quota.Limits
-	TLS             *tls.Config // nil for plain text
-	// ClientCertAuth takes the common name in a client's certificate as its user.
-	ClientCertAuth bool
-	// Exposed says that the process listens beyond loopback, so that its callers need credentials.
-	Exposed bool
-	// AdmitStrangers lets them in without, while authentication is off.
-	AdmitStrangers bool
-	Logger         *slog.Logger
-	// Zone is shown to the clients that follow the cluster, which may prefer their own.
-	Zone string
-	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
-	ConnContext func(context.Context, net.Conn) context.Context
-	// Repeatable, if not nil, returns a context in which a read or a write may be handled again and is applied
-	// only once. A response that finds no room is then dropped, and asked for again when there is some.
-	Repeatable func(context.Context) context.Context
 	// FileRevision gives the revision of a snapshot for etcd. Without it, that is entry.JumpMin past the store's.
 	FileRevision func(ctx context.Context, highest int64, readOnly bool) int64
 	// Scratch, if not nil, holds a snapshot for etcd that is too large for the memory.
@@ -93,11 +70,21 @@ type Options struct {
 	ObserveWrite func(began time.Time, err error)
 	// ObserveDenial, if not nil, is called for each caller that is turned away.
 	ObserveDenial func(auth.Denial)
+
+	// These are passed on: see frontend.Options.
+	Limits                                  quota.Limits
+	TLS                                     *tls.Config
+	ClientCertAuth, Exposed, AdmitStrangers bool
+	Zone                                    string
+	Logger                                  *slog.Logger
 }
 
 // A Server serves one node's clients.
 type Server struct {
-	*Frontend
+	*frontend.Frontend
+	options Options
+	running context.Context // ends when Stop begins
+
 	backend Backend
 	batcher Batcher // is backend, or nil
 	history *history.History
@@ -114,6 +101,7 @@ type Server struct {
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
 
+	warnings     rate.Sometimes // keeps strangers from filling the log
 	door         quota.Door
 	resubmitting atomic.Int64 // see unnamedResubmitsMax
 	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
@@ -124,10 +112,15 @@ type Server struct {
 // New returns a Server that is not yet serving.
 func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
 	o.MaxTxnOps = cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps)
-	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
+	o.WriteTimeout = cmp.Or(o.WriteTimeout, frontend.DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
 	o.RenewalOverlap = cmp.Or(o.RenewalOverlap, DefaultRenewalOverlap)
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
+	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, frontend.DefaultMaxRequestBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.ObserveDenial == nil {
+		o.ObserveDenial = func(auth.Denial) {}
+	}
 	if o.Trouble == nil {
 		o.Trouble = func() ([]string, bool) { return nil, false }
 	}
@@ -141,23 +134,27 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		o.ObserveWrite = func(time.Time, error) {}
 	}
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
-	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
-	s.callers = s
+	s.Frontend = frontend.New(frontend.Options{
+		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone,
+		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,
+		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet,
+	}, s.interceptUnary, s.interceptStream)
+	s.options, s.running = o, s.Running()
 	s.stalled.Store(new(make(chan struct{})))
 	s.renewer.inFlight = make(chan struct{}, batchesMax)
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
-	pb.RegisterKVServer(s.grpc, kvService{Server: s})
-	pb.RegisterWatchServer(s.grpc, watchService{Server: s})
-	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
-	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
-	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
-	pb.RegisterAuthServer(s.grpc, authService{Server: s})
-	v3lockpb.RegisterLockServer(s.grpc, lockService{Server: s})
-	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
-	healthpb.RegisterHealthServer(s.grpc, s.health)
-	s.grpc.RegisterService(&resolveService, s)
-	s.grpc.RegisterService(&importService, s)
-	s.grpc.Prompt(s.begin, promptMethods...)
+	pb.RegisterKVServer(s, kvService{Server: s})
+	pb.RegisterWatchServer(s, watchService{Server: s})
+	pb.RegisterLeaseServer(s, leaseService{Server: s})
+	pb.RegisterClusterServer(s, clusterService{Server: s})
+	pb.RegisterMaintenanceServer(s, maintenanceService{Server: s})
+	pb.RegisterAuthServer(s, authService{Server: s})
+	v3lockpb.RegisterLockServer(s, lockService{Server: s})
+	v3electionpb.RegisterElectionServer(s, electionService{Server: s})
+	healthpb.RegisterHealthServer(s, s.health)
+	s.RegisterService(&resolveService, s)
+	s.RegisterService(&importService, s)
+	s.Prompt(s.begin, promptMethods...)
 	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
 		s.batcher.OnFinished(tripsFinished)
 	}

@@ -26,18 +26,14 @@ const abandonedWait = 2 * time.Second
 // a connection, then among those of an address. So whoever guesses waits behind their
 // own guesses, and holds up another's sign-in by one check for each connection.
 func (s *Server) checkPassword(ctx context.Context, u *authpb.User, password string) error {
-	name, c := string(u.Name), connectionOf(ctx)
-	client := c
-	if c == nil {
-		client = s.gatewayClient(ctx)
-	}
-	unlockConnection, err := s.signIns.lock(ctx, signIn{name, client.address, c, true})
+	name, client := string(u.Name), s.Client(ctx)
+	unlockConnection, err := s.signIns.lock(ctx, signIn{name, client.Address, client.Connection, true})
 	if err != nil {
 		return err
 	}
-	unlockAddress, err := s.signIns.lock(ctx, signIn{user: name, address: client.address})
+	unlockAddress, err := s.signIns.lock(ctx, signIn{user: name, address: client.Address})
 	if err == nil {
-		err = s.comparePassword(ctx, client.account, u, password)
+		err = s.comparePassword(ctx, client.Account, u, password)
 		unlockAddress()
 	}
 	if err != nil {
@@ -76,7 +72,7 @@ func (s *Server) comparePassword(ctx context.Context, account *quota.Account, u 
 // A signIn names those who take turns. The gateway's calls from one address count as one connection.
 type signIn struct {
 	user, address string
-	connection    *connection
+	connection    any
 	byConnection  bool
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 )
 
@@ -146,7 +147,7 @@ func (o *snapshotSender) add(piece []byte, remaining int64) error {
 }
 
 func (o *snapshotSender) findRoom() {
-	client := clientOf(o.stream.Context())
+	client := frontend.AccountOf(o.stream.Context())
 	if o.room = client.Room(); o.size <= client.Share(quota.Bytes)/heldInMemoryDivisor && o.room.TryGrow(o.size) {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // refusalLeadMax is time enough for a refusal to reach a caller before its deadline.
@@ -44,7 +45,7 @@ func (s *Server) awaitCatchUp(ctx context.Context, method string, request any) e
 	switch {
 	case !stopped:
 	case method == pb.Maintenance_Status_FullMethodName: // a response would need a revision
-		return status.Error(codes.Unavailable, notServing+strings.Join(texts, "; "))
+		return status.Error(codes.Unavailable, frontend.NotServing+strings.Join(texts, "; "))
 	case strings.HasPrefix(method, "/"+pb.KV_ServiceDesc.ServiceName+"/") && requestid.TakesID(method, request):
 		if s.syncWithin(ctx, s.writeWait(ctx, s.options.ReadTimeout)) != nil {
 			return s.refuse(context.DeadlineExceeded)
@@ -53,5 +54,3 @@ func (s *Server) awaitCatchUp(ctx context.Context, method string, request any) e
 	}
 	return s.sync(ctx)
 }
-
-const notServing = "cairn: this node cannot serve yet: "

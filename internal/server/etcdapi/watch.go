@@ -13,7 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -33,9 +35,9 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	g := &watchGuard{server: s.Server, ctx: ctx, end: cancel, stream: stream, stays: stays, stranger: IsStranger(ctx)}
+	g := &watchGuard{server: s.Server, ctx: ctx, end: cancel, stream: stream, stays: stays, stranger: frontend.IsStranger(ctx)}
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
-	out.workarounds = WorkaroundsFor(out.UserAgent())
+	out.workarounds = workarounds.For(out.UserAgent())
 	stream.Shortcut, stream.HoldsAnswers = out, true
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
@@ -43,7 +45,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
 		in := watchReceiver{Server: s.Server, ctx: ctx, call: out.Call, stream: stream, guard: g}
-		if err := in.run(out.workarounds.readAhead(ctx, cancel, conn.Recv, out.Retain)); !errors.Is(err, io.EOF) {
+		if err := in.run(out.workarounds.ReadAhead(ctx, cancel, conn.Recv, out.Retain)); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -64,7 +66,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 }
 
 func asksToStay(ctx context.Context) bool {
-	return len(metadata.ValueFromIncomingContext(ctx, staysKey)) > 0
+	return len(metadata.ValueFromIncomingContext(ctx, workarounds.StaysKey)) > 0
 }
 
 // turnWatchAway ends a new stream at a node that is left behind.
@@ -74,7 +76,7 @@ func turnWatchAway(ctx context.Context) error {
 	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
 		grpcserver.CallOf(ctx).TurnAway()
 	}
-	WorkaroundsFor(grpcserver.CallOf(ctx).UserAgent()).beforeTurningAway(ctx)
+	workarounds.For(grpcserver.CallOf(ctx).UserAgent()).BeforeTurningAway(ctx)
 	return errLeftBehind
 }
 
@@ -86,7 +88,7 @@ type watchSender struct {
 	ctx         context.Context
 	stream      *watch.Stream
 	guard       *watchGuard
-	workarounds Workarounds
+	workarounds workarounds.Set
 
 	// These are kept only so that a response makes no garbage.
 	head    pb.WatchResponse // all but the events
@@ -100,7 +102,7 @@ const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
-	if r.Canceled && (r.Created || r.Reason != "" || r.Damage != nil) || r.Created && w.workarounds.countsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
+	if r.Canceled && (r.Created || r.Reason != "" || r.Damage != nil) || r.Created && w.workarounds.CountsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
 		return false
 	}
 	defer w.clearPieces()
@@ -152,7 +154,7 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 	if r.Damage != nil {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
-		if len(w.stream.Ranges()) == 0 && !w.workarounds.resumesAfterAnyError() {
+		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}
@@ -193,7 +195,7 @@ func (w *watchSender) eventsThatFit(r *watch.Response, events []watch.Event) int
 	}
 	const fragmentFlagBytes = 2
 	w.head.Fragment = false
-	room := w.options.MaxRequestBytes + messageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
+	room := w.options.MaxRequestBytes + frontend.MessageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
 	for i, event := range events {
 		if room -= event.Len(); room <= 0 {
 			return max(1, i)

@@ -151,7 +151,7 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 		return stream.Refuse(ctx, refusal)
 	}
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
-		stream.Account, _ = s.clientFor(ctx)
+		stream.Account, _ = s.ClientFor(ctx)
 	}
 	resumption := extension.ResumptionOf(r)
 	return stream.Watch(ctx, watch.Request{

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
@@ -61,7 +62,7 @@ func fill(t *testing.T, patience time.Duration) *full {
 	t.Parallel()
 	f := &full{T: t, Node: apitest.NewNode(t)}
 	_, address := f.Serve(t, f, etcdapi.Options{})
-	f.proxy = serve(t, proxy.Config{Endpoints: []string{address}, API: etcdapi.Options{Limits: quota.Limits{quota.Bytes: 1 << 20}, WriteTimeout: patience}})
+	f.proxy = serve(t, proxy.Config{Endpoints: []string{address}, API: frontend.Options{Limits: quota.Limits{quota.Bytes: 1 << 20}, WriteTimeout: patience}})
 	f.conn = dialNarrow(t, f.proxy.Addr().String())
 	f.put(string(key), large)
 	f.makeRoom = f.leaveUnread(thenReadLarge(putOp("filler")))

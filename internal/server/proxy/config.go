@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // Config is all that an operator says about a proxy.
@@ -37,7 +37,7 @@ type Config struct {
 	InsecureListen  bool   // lets anyone come from another machine
 	HTTPListen      string // may be empty
 	Profiling       bool   // on HTTPListen
-	API             etcdapi.Options
+	API             frontend.Options
 }
 
 // NodeTLS names the PEM files for connections to the nodes. They are read again for each connection.

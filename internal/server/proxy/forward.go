@@ -23,8 +23,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // forwardedKeys are the metadata that a node is shown. A caller cannot speak for the proxy with any other.
@@ -187,7 +188,7 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	if err != nil {
 		return err
 	}
-	workarounds := etcdapi.WorkaroundsFor(out.call.UserAgent())
+	workarounds := workarounds.For(out.call.UserAgent())
 	go func() { // ends with the caller's stream, just after this call
 		if err := m.copyRequests(desc, caller, node, workarounds); err != nil {
 			cancel(err)
@@ -214,7 +215,7 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	}
 }
 
-func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream, workarounds etcdapi.Workarounds) error {
+func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream, workarounds workarounds.Set) error {
 	for more := true; more; more = desc.ClientStreams {
 		request := m.request.New().Interface()
 		if err := caller.RecvMsg(request); errors.Is(err, io.EOF) {
@@ -241,8 +242,8 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 			fields = append(fields, key, value)
 		}
 	}
-	if etcdapi.IsStranger(ctx) {
-		fields = append(fields, etcdapi.StrangerKey, "true")
+	if frontend.IsStranger(ctx) {
+		fields = append(fields, frontend.StrangerKey, "true")
 	}
 	hasToken := len(incoming.Values(ctx, rpctypes.TokenFieldNameGRPC))+len(incoming.Values(ctx, rpctypes.TokenFieldNameSwagger)) > 0
 	if !hasToken && p.config.NodeTLS.CertFile != "" && !p.config.LendIdentity {

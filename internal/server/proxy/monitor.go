@@ -21,7 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // A monitor turns what the proxy does into health checks, metrics and log lines.
@@ -185,5 +185,5 @@ func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }) {
 		}
 		fmt.Fprintln(w, "ok")
 	}))
-	mux.Handle("GET /health", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { etcdapi.WriteHealth(w, m.unready() == "") }))
+	mux.Handle("GET /health", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { frontend.WriteHealth(w, m.unready() == "") }))
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
@@ -32,10 +33,10 @@ import (
 func startSmall(t *testing.T, bytes int64) (*clientv3.Client, *grpc.ClientConn) {
 	node := apitest.NewNode(t)
 	_, address := node.Serve(t, node, etcdapi.Options{})
-	return dial(t, clientv3.Config{}, address), dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: bytes}})
+	return dial(t, clientv3.Config{}, address), dialSmall(t, address, frontend.Options{Limits: quota.Limits{quota.Bytes: bytes}})
 }
 
-func dialSmall(t *testing.T, node string, o etcdapi.Options) *grpc.ClientConn {
+func dialSmall(t *testing.T, node string, o frontend.Options) *grpc.ClientConn {
 	return dialNarrow(t, start(t, proxy.Config{Endpoints: []string{node}, API: o}))
 }
 
@@ -248,7 +249,7 @@ func crowd(t *testing.T) *crowded {
 	c := &crowded{T: t, Node: apitest.NewNode(t), answered: make(chan struct{}, 1000)}
 	c.unread, c.end = context.WithCancel(t.Context())
 	_, address := c.Serve(t, c, etcdapi.Options{ObserveRead: func(time.Time) { c.answered <- struct{}{} }})
-	c.conn = dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: time.Minute})
+	c.conn = dialSmall(t, address, frontend.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: time.Minute})
 	_, err := dial(t, clientv3.Config{}, address).Put(t.Context(), string(key), string(mebibyte))
 	must(t, err)
 	<-c.answered
@@ -374,7 +375,7 @@ func TestAQuietObserverThatHasMovedHoldsNoneOfTheProxysMemory(t *testing.T) {
 			}
 		}
 	}()
-	conn := dialSmall(t, relay.Addr().String(), etcdapi.Options{Limits: quota.Limits{quota.Bytes: 1 << 20}})
+	conn := dialSmall(t, relay.Addr().String(), frontend.Options{Limits: quota.Limits{quota.Bytes: 1 << 20}})
 	observer, err := v3electionpb.NewElectionClient(conn).Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("election")})
 	must(t, err)
 	_, err = observer.Recv()

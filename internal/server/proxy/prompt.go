@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -76,7 +77,7 @@ func resume(tags []any) {
 func (c *promptCall) Finish(ctx context.Context) (any, error) {
 	m := c.method
 	if grpcserver.InHurry(ctx) {
-		response, ok := c.ahead.Response(etcdapi.ResponseBytesFree)
+		response, ok := c.ahead.Response(frontend.ResponseBytesFree)
 		if !ok {
 			if c.ahead.Overloaded() {
 				m.door.leave(c.entered, true)

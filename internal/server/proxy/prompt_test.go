@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
@@ -24,7 +25,7 @@ func TestAWriteThatWasSentAheadIsAppliedOnceWhateverBecomesOfIt(t *testing.T) {
 		fails      bool
 	}{
 		"answered":           {copies: 1},
-		"answered at length": {valueBytes: etcdapi.ResponseBytesFree, copies: 1},
+		"answered at length": {valueBytes: frontend.ResponseBytesFree, copies: 1},
 		"in doubt":           {fault: func(context.Context, func()) error { return store.ErrUnknown }, copies: 2},
 		"sat on":             {fault: func(ctx context.Context, _ func()) error { <-ctx.Done(); return store.ErrUnknown }, copies: 2},
 		"given up":           {fault: func(ctx context.Context, giveUp func()) error { giveUp(); <-ctx.Done(); return store.ErrUnknown }, copies: 1, fails: true},

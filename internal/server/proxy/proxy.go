@@ -21,7 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/admin"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/profiles"
 )
 
@@ -40,7 +40,7 @@ type Proxy struct {
 	config   Config
 	clients  net.Listener
 	operator net.Listener // nil unless there is an HTTPListen
-	frontend *etcdapi.Frontend
+	frontend *frontend.Frontend
 	cluster  *failover.Channel
 	methods  map[string]*method // by path
 	monitor  *monitor
@@ -82,7 +82,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	config.API.Logger, config.API.ConnContext, config.API.Repeatable = logger, noteConnection, failover.Repeatable
 	config.API.AdmitStrangers = config.InsecureListen
-	p.frontend = etcdapi.NewFrontend(config.API, p.interceptUnary, p.interceptStream)
+	p.frontend = frontend.New(config.API, p.interceptUnary, p.interceptStream)
 	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
 	p.registerServices()
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
@@ -99,7 +99,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 }
 
 func (p *Proxy) listen() (err error) {
-	if p.clients, err = etcdapi.Listen(p.config.ClientListen, p.listenForClients, nil, nil); err != nil {
+	if p.clients, err = frontend.Listen(p.config.ClientListen, p.listenForClients, nil, nil); err != nil {
 		return err
 	}
 	if p.config.HTTPListen != "" {

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
@@ -198,7 +199,7 @@ func TestAWatchWhoseTokenHasEndedDoesNotMoveToAPreferredNode(t *testing.T) {
 	late, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	address := start(t, proxy.Config{
-		Endpoints: []string{far, late.Addr().String()}, ClusterID: strconv.FormatUint(node.Cluster().ID, 16), API: etcdapi.Options{Zone: "near"},
+		Endpoints: []string{far, late.Addr().String()}, ClusterID: strconv.FormatUint(node.Cluster().ID, 16), API: frontend.Options{Zone: "near"},
 	})
 	stale := watchTwo(t, node, address)
 	administer(t, node, newPassword)

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 // pieceBytes is less than a node takes in a message, whatever its --max-request-bytes.
@@ -119,7 +120,7 @@ func (n *nodes) send(im *store.Import) error {
 	encoded := store.Command{Kind: store.KindImport, Import: im}.Append(nil)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	defer time.AfterFunc(etcdapi.DefaultWriteTimeout, n.hangUp).Stop()
+	defer time.AfterFunc(frontend.DefaultWriteTimeout, n.hangUp).Stop()
 	for _, piece := range append(slices.Collect(slices.Chunk(encoded, pieceBytes)), nil) {
 		if n.stream.SendMsg(wrapperspb.Bytes(piece)) != nil {
 			break // receiving tells why

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package etcdapi
+package frontend
 
 func setUserTimeout(tcpConn) {}
 

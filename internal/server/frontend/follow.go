@@ -1,12 +1,9 @@
-package etcdapi
+package frontend
 
 import (
-	"time"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -14,13 +11,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
-)
-
-// One read may only just succeed before the next fails, so a client's data can be twice
-// staleAfter old when it is told. That must stay under five seconds.
-const (
-	freshnessInterval = 500 * time.Millisecond
-	staleAfter        = 2 * time.Second
 )
 
 // ServeViews adds the call with which clients follow the cluster.
@@ -91,63 +81,17 @@ func (s *Frontend) sendHeartbeats() {
 	}
 }
 
-// checkFreshness makes one linearizable read after another on behalf of all the clients that
-// follow this node, and tells them when those start or cease to take too long. A node that
-// lacks the bucket counts the same, since its replays and reads of the past would hang.
-func (s *Server) checkFreshness() {
-	for tick := time.Tick(freshnessInterval); ; {
-		select {
-		case <-tick:
-		case <-s.running.Done():
-			return
-		}
-		if s.stale.Load() || s.hasSubscribers() {
-			lacksBucket := s.options.LacksBucket != nil && s.options.LacksBucket()
-			s.setStale(lacksBucket || s.syncWithin(s.running, staleAfter) != nil)
-		}
-	}
-}
-
-func (s *Server) stuck() bool { return s.options.Stuck != nil && s.options.Stuck() }
-
-// checkBackend tells gRPC's health checks, the streams that require a leader, and the clients that
-// follow this node, while it is stuck. The read of checkFreshness would not return in time to do so.
-func (s *Server) checkBackend() {
-	for before := false; s.options.Stuck != nil && wait.Sleep(s.running, freshnessInterval) == nil; {
-		status, stuck := healthpb.HealthCheckResponse_SERVING, s.stuck()
-		if stuck && before { // a process that has just been resumed seems stuck once
-			status = healthpb.HealthCheckResponse_NOT_SERVING
-			s.setStale(true)
-			close(*s.stalled.Swap(new(make(chan struct{}))))
-		}
-		s.health.SetServingStatus("", status)
-		before = stuck
-	}
-}
-
-func (s *Server) setStale(stale bool) {
-	if s.stale.Swap(stale) == stale {
-		return
-	}
+// WakeSubscribers sends a new view to each client that follows the cluster.
+func (s *Frontend) WakeSubscribers() {
 	for _, wake := range s.followers.Range {
 		wait.Wake(wake.(chan struct{}))
 	}
 }
 
-func (s *Frontend) hasSubscribers() bool {
+// HasSubscribers reports whether any client follows the cluster.
+func (s *Frontend) HasSubscribers() bool {
 	for range s.followers.Range {
 		return true
 	}
 	return false
-}
-
-func (s *Server) view() (*extension.View, <-chan struct{}) {
-	c := s.backend.Cluster()
-	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready && !s.stale.Load()}
-	v.Recovered, v.Identity, v.ReadOnly, v.Voterless = uint64(c.Recovered), c.Identity, c.ReadOnly, c.Voterless
-	for _, m := range c.Members {
-		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
-		v.Learner = v.Learner || m.ID == c.Self && m.Learner
-	}
-	return v, c.Changed
 }

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"context"
@@ -33,6 +33,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 const (
@@ -84,7 +85,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		bounded.ServeHTTP(w, r)
 	})
 	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: minorVersion, Storage: minorVersion})
+		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: MinorVersion, Storage: MinorVersion})
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connectionOf(r.Context())
@@ -98,7 +99,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		}
 		if strings.HasSuffix(r.URL.Path, "/watch") {
 			var finish func()
-			w, finish = WorkaroundsFor(r.UserAgent()).adaptJSONWatch(w, r)
+			w, finish = workarounds.For(r.UserAgent()).AdaptJSONWatch(w, r)
 			defer finish()
 		}
 		if c.refusal != nil {
@@ -172,7 +173,7 @@ func metadataHeader(name string) (key string, passed bool) {
 // it has been written. gRPC's count ended when the gateway had read it.
 func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Message) error {
 	size := int64(proto.Size(response))
-	if _, paid := response.(*pb.WatchResponse); paid || size < responseBytesFree { // see payingWatch
+	if _, paid := response.(*pb.WatchResponse); paid || size < ResponseBytesFree { // see payingWatch
 		return nil
 	}
 	a, cost := &ctx.Value(bodyKey{}).(*gatewayBody).answer, jsonFactor*size
@@ -183,12 +184,12 @@ func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Messa
 		return nil
 	}
 	if forRead {
-		return limitError(oversizeError{err})
+		return LimitError(OversizeError{err})
 	}
 	if revision := appliedAt(response); revision != 0 {
 		return requestid.Applied(revision, status.Error(codes.Unavailable, err.Error()))
 	}
-	return errUnknown // a refusal would say that nothing was written
+	return ErrUnknown // a refusal would say that nothing was written
 }
 
 // showsNoWrite reports whether a response that can be large answers a call which changed nothing.
@@ -210,7 +211,7 @@ func (s *Frontend) interceptGatewayStream(
 	account := ctx.Value(bodyKey{}).(*gatewayBody).account
 	weight := min(gatewayStreamWeight, account.Share(quota.Streams)/4) // a tiny limit must let one in
 	if err := account.Take(quota.Streams, weight); err != nil {
-		return nil, limitError(err)
+		return nil, LimitError(err)
 	}
 	context.AfterFunc(ctx, func() { account.Release(quota.Streams, weight) })
 	if method != pb.Watch_Watch_FullMethodName {
@@ -242,8 +243,8 @@ func (w payingWatch) RecvMsg(response any) error {
 	a := &w.ctx.Value(bodyKey{}).(*gatewayBody).answer
 	a.release()
 	room := a.account.Room()
-	if cost := jsonFactor * size; !room.TryGrow(cost) && w.frontend.await(w.ctx, &room, cost) != nil {
-		return limitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
+	if cost := jsonFactor * size; !room.TryGrow(cost) && w.frontend.Await(w.ctx, &room, cost) != nil {
+		return LimitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
 	}
 	a.giveBack = room.Release
 	return w.ClientStream.RecvMsg(response)
@@ -290,13 +291,6 @@ func (a *answer) FlushError() error {
 	return http.NewResponseController(a.ResponseWriter).Flush()
 }
 
-// serveHealth says whether the node can serve a linearizable read or, if asked
-// with ?serializable=true, any read.
-func (s *Server) serveHealth(w http.ResponseWriter, r *http.Request) {
-	servesStale := r.URL.Query().Get("serializable") == "true" && s.hasCaughtUp()
-	WriteHealth(w, !s.stuck() && (servesStale || s.sync(r.Context()) == nil))
-}
-
 // WriteHealth answers /health as etcd does.
 func WriteHealth(w http.ResponseWriter, healthy bool) {
 	if !healthy {
@@ -311,3 +305,6 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 	w.WriteHeader(code)
 	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
 }
+
+// MinorVersion is that of the API which Cairn speaks, since clients choose features by it.
+var MinorVersion = version.Cluster(version.Version) + ".0"

@@ -1,4 +1,5 @@
-package etcdapi
+// Package workarounds holds all that Cairn does differently for particular client libraries.
+package workarounds
 
 import (
 	"cmp"
@@ -21,12 +22,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
-// Workarounds is all that a node or a proxy does differently for one watch stream because of its user agent.
+// Set is all that a node or a proxy does differently for one watch stream because of its user agent.
 // Three libraries overlook some answers of etcd's API, and would leave their callers waiting in silence.
 //
-// Nothing outside this file may go by a user agent. Add no more: a client's fault that
+// Nothing outside this package may go by a user agent. Add no more: a client's fault that
 // shows on etcd too gets a test in test/compat/clients, and a line in docs/guide/compatibility.md.
-type Workarounds struct {
+type Set struct {
 	library
 	*impatience // nil except for pythonEtcd3
 }
@@ -41,24 +42,24 @@ const (
 	pythonEtcd3gw         // python3-etcd3gw
 )
 
-// WorkaroundsFor returns what one watch stream of that user agent needs.
-func WorkaroundsFor(agent string) Workarounds {
+// For returns what one watch stream of that user agent needs.
+func For(agent string) Set {
 	switch {
 	case strings.Contains(agent, "grpc-node"):
-		return Workarounds{library: npmEtcd3}
+		return Set{library: npmEtcd3}
 	case strings.Contains(agent, "grpc-python"):
-		return Workarounds{pythonEtcd3, new(impatience)}
+		return Set{pythonEtcd3, new(impatience)}
 	case strings.HasPrefix(agent, "python-requests/"):
-		return Workarounds{library: pythonEtcd3gw}
+		return Set{library: pythonEtcd3gw}
 	}
-	return Workarounds{library: otherLibrary}
+	return Set{library: otherLibrary}
 }
 
 // AfterRefusal returns the error with which the stream must end once r has been sent on it, if any.
 //
 // npm's etcd3 reports a refusal, and then asks for no other watch until its stream breaks. python3-etcd3 overlooks a refusal
 // or a cancellation, but reports the end of a stream: it is left as with etcd, unless the reason is one that etcd lacks.
-func (w Workarounds) AfterRefusal(r *pb.WatchResponse) error {
+func (w Set) AfterRefusal(r *pb.WatchResponse) error {
 	if !r.GetCanceled() {
 		return nil
 	}
@@ -68,33 +69,33 @@ func (w Workarounds) AfterRefusal(r *pb.WatchResponse) error {
 	return nil
 }
 
-// resumesAfterAnyError reports whether the client would hide why its stream ended, and ask again without end.
-func (w Workarounds) resumesAfterAnyError() bool { return w.library == npmEtcd3 }
+// ResumesAfterAnyError reports whether the client would hide why its stream ended, and ask again without end.
+func (w Set) ResumesAfterAnyError() bool { return w.library == npmEtcd3 }
 
-// countsAnswers reports whether each response that creates a watch must pass through Answer.
-func (w Workarounds) countsAnswers() bool { return w.impatience != nil }
+// CountsAnswers reports whether each response that creates a watch must pass through Answer.
+func (w Set) CountsAnswers() bool { return w.impatience != nil }
 
-// beforeTurningAway slows python3-etcd3 down, which opens its next stream at once.
-func (w Workarounds) beforeTurningAway(ctx context.Context) {
+// BeforeTurningAway slows python3-etcd3 down, which opens its next stream at once.
+func (w Set) BeforeTurningAway(ctx context.Context) {
 	const pause = 250 * time.Millisecond
 	if w.library == pythonEtcd3 {
 		_ = wait.Sleep(ctx, pause)
 	}
 }
 
-// adaptJSONWatch may mark a request to the gateway. It returns where to write the answer, and what to call after that.
-func (w Workarounds) adaptJSONWatch(out http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, finish func()) {
+// AdaptJSONWatch may mark a request to the gateway. It returns where to write the answer, and what to call after that.
+func (w Set) AdaptJSONWatch(out http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, finish func()) {
 	if w.library != pythonEtcd3gw {
 		return out, func() {}
 	}
-	r.Header.Set(runtime.MetadataHeaderPrefix+staysKey, "true")
+	r.Header.Set(runtime.MetadataHeaderPrefix+StaysKey, "true")
 	loud := &loudWriter{ResponseWriter: out}
 	return loud, func() { loud.begin(nil) }
 }
 
-// staysKey is the metadata by which the gateway marks a watch stream that may be python3-etcd3gw's. That client neither
+// StaysKey is the metadata by which the gateway marks a watch stream that may be python3-etcd3gw's. That client neither
 // resumes a stream nor reports its end, so a node that is left behind keeps it until the cut heals, as etcd does.
-const staysKey = "cairn-stays"
+const StaysKey = "cairn-stays"
 
 const (
 	// patienceMin is less than any sensible timeout. A client that asks again sooner was not waiting for the answer.
@@ -166,9 +167,9 @@ func (i *impatience) isNeeded() bool {
 	return !i.pipelines
 }
 
-// readAhead returns recv for a caller that may be busy with one request when the next arrives. As with recv,
+// ReadAhead returns recv for a caller that may be busy with one request when the next arrives. As with recv,
 // each stays charged to its client until the caller asks for the next: retain is rpc.Call's.
-func (i *impatience) readAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (bytes int64, release func())) func() (*pb.WatchRequest, error) {
+func (i *impatience) ReadAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (bytes int64, release func())) func() (*pb.WatchRequest, error) {
 	if i == nil {
 		return recv
 	}

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"bytes"
@@ -92,7 +92,7 @@ func (p *port) admit(conn net.Conn) {
 		select {
 		case p.explaining <- struct{}{}:
 			p.tasks.Go(func() {
-				p.explain(conn.(tcpConn), notServing+reason)
+				p.explain(conn.(tcpConn), NotServing+reason)
 				conn.Close()
 				<-p.explaining
 			})
@@ -133,3 +133,6 @@ func (p *port) explain(socket tcpConn, reason string) {
 	}
 	_, _ = io.Copy(io.Discard, conn) // closing with a request unread could reset the connection, and lose the answer
 }
+
+// NotServing begins the error of a node that is starting or catching up.
+const NotServing = "cairn: this node cannot serve yet: "

@@ -1,4 +1,6 @@
-package etcdapi
+// Package frontend is the client port that a node and a proxy share. It accepts connections, tells gRPC
+// from HTTP, and charges every call to its client. What a call means is for the services behind it.
+package frontend
 
 import (
 	"cmp"
@@ -26,11 +28,10 @@ type Frontend struct {
 	http *http.Server
 	mux  *http.ServeMux
 
-	callers     callers
 	unvetted    *rate.Limiter // counts bytes: see vetMessage
 	connections connections
 	longHeaders quota.Pending  // see noteLongHeaders
-	followers   sync.Map       // for the *rpc.Call of each client that follows the cluster, a channel that wakes it
+	followers   sync.Map       // for the *grpcserver.Call of each client that follows the cluster, a channel that wakes it
 	sockets     sync.Map       // see socketKey
 	warnings    rate.Sometimes // keeps strangers from filling the log
 
@@ -38,8 +39,8 @@ type Frontend struct {
 	stop    context.CancelFunc
 }
 
-// NewFrontend returns a Frontend whose calls all pass through the interceptors.
-func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerInterceptor) *Frontend {
+// New returns a Frontend whose calls all pass through the interceptors.
+func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerInterceptor) *Frontend {
 	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
 	o.Limits[quota.Connections] = min(cmp.Or(o.Limits[quota.Connections], quota.Defaults[quota.Connections]), connectionsPossible())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
@@ -49,35 +50,37 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	if o.ConnContext == nil {
 		o.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}
-	s := &Frontend{options: o, callers: noUsers{}, mux: http.NewServeMux()}
+	if o.UserOfCall == nil {
+		o.UserOfCall = func(context.Context) (string, bool) { return "", false }
+	}
+	if o.Vet == nil {
+		o.Vet = func(context.Context) error { return nil }
+	}
+	s := &Frontend{options: o, mux: http.NewServeMux()}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{ledger: quota.NewLedger(o.Limits), anonymous: newAnonymousLedger(o.Limits), signIns: newAnonymousLedger(o.Limits)}
 	s.unvetted = rate.NewLimiter(unvettedBytesPerSecond, unvettedBytesBurst)
 	s.warnings.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteHTTP1, ConnState: trackHTTP1}
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
-		Account: s.clientFor, OverLimit: limitError,
+		Account: s.ClientFor, OverLimit: LimitError,
 		Vet:   s.vetMessage,
-		Unary: s.intercepted(unary), Stream: announcing(stream),
+		Unary: s.Intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		LongHeaders:     func(ctx context.Context) func() { return s.noteLongHeaders(connectionOf(ctx)) },
-		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
+		MessageBytesMax: o.MaxRequestBytes + MessageOverheadBytes, HeaderBytesMax: headerBytesMax,
 	})
 	return s
 }
 
-// intercepted adds to an interceptor what a Frontend does about every unary call.
-func (s *Frontend) intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+// Intercepted adds to an interceptor what a Frontend does about every unary call.
+// Prompt calls pass through no interceptor unless their handler sees to that.
+func (s *Frontend) Intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return invitingNoSecondWrite(s.chargingResponses(unary))
 }
 
-// Intercepted is intercepted for a proxy, whose prompt calls pass through no interceptor unless it sees to that.
-func (s *Frontend) Intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
-	return s.intercepted(unary)
-}
-
-// ResponseBytesFree is the size from which a response must pass through that, to be charged for.
-const ResponseBytesFree = responseBytesFree
+// Running returns a context that ends when Stop begins.
+func (s *Frontend) Running() context.Context { return s.running }
 
 // Prompt is grpcserver.Server.Prompt.
 func (s *Frontend) Prompt(begin func([]*grpcserver.Call), paths ...string) {

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"cmp"
@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// responseBytesFree of a response, or of a request once it is decoded, are left to the limit on streams.
-	responseBytesFree = 4 << 10
+	// ResponseBytesFree of a response, or of a request once it is decoded, are left to the limit on streams.
+	ResponseBytesFree = 4 << 10
 	// headerBytesMax bounds a call's metadata.
 	headerBytesMax = 64 << 10
 	// descriptorsKept are not for clients, beside the share of the cache of values: the log, peers and the bucket
@@ -29,7 +29,8 @@ const (
 	descriptorsKept = 1024
 )
 
-func limitError(err error) error {
+// LimitError returns the status that tells a client of a limit.
+func LimitError(err error) error {
 	return status.Error(codes.ResourceExhausted, "cairn: "+err.Error())
 }
 
@@ -43,8 +44,8 @@ func connectionsPossible() int64 {
 	return max(limit-descriptorsKept-int64(values.FilesPossible()), limit/2)
 }
 
-// clientOf returns the account of a call that has been let in.
-func clientOf(ctx context.Context) *quota.Account { return grpcserver.CallOf(ctx).Account() }
+// AccountOf returns the account of a call that has been let in.
+func AccountOf(ctx context.Context) *quota.Account { return grpcserver.CallOf(ctx).Account() }
 
 // chargingResponses returns an interceptor that charges for each response of another's,
 // until it is written, which for a client that does not read may be never.
@@ -60,7 +61,7 @@ func (s *Frontend) chargingResponses(next grpc.UnaryServerInterceptor) grpc.Unar
 		}
 		// One that did not come from build shares its bytes with the store, or is a proxy's.
 		call, size := grpcserver.CallOf(ctx), int64(proto.Size(response.(proto.Message)))
-		if call.Fit(size) || size < responseBytesFree {
+		if call.Fit(size) || size < ResponseBytesFree {
 			return response, nil
 		}
 		ask := func() (any, error) { return next(ctx, request, info, handler) }
@@ -79,9 +80,9 @@ func (s *Frontend) chargingResponses(next grpc.UnaryServerInterceptor) grpc.Unar
 			context.AfterFunc(ctx, release)
 			return response, nil
 		case onlyReads(request):
-			return nil, limitError(err)
+			return nil, LimitError(err)
 		case !mayAskAgain:
-			return nil, errUnknown // a refusal would say that nothing was written
+			return nil, ErrUnknown // a refusal would say that nothing was written
 		}
 		return s.askWriteAgain(ctx, size, appliedAt(response), ask)
 	}
@@ -106,8 +107,8 @@ func (s *Frontend) askAgain(ctx context.Context, size int64, ask func() (any, er
 	call := grpcserver.CallOf(ctx)
 	room := call.Account().Room()
 	for wanted := size; ; wanted = size + size/4 { // it is growing, and must not outgrow each room in turn
-		if err := s.await(ctx, &room, wanted); err != nil {
-			return nil, cmp.Or(status.FromContextError(ctx.Err()).Err(), limitError(err))
+		if err := s.Await(ctx, &room, wanted); err != nil {
+			return nil, cmp.Or(status.FromContextError(ctx.Err()).Err(), LimitError(err))
 		}
 		response, err := ask()
 		if err != nil {
@@ -155,7 +156,14 @@ func onlyReads(request any) bool {
 	return false
 }
 
-// await gives up once the client's line has stood still for as long as a write may take.
-func (s *Frontend) await(ctx context.Context, room *quota.Room, bytes int64) error {
+// Await gives up once the client's line has stood still for as long as a write may take.
+func (s *Frontend) Await(ctx context.Context, room *quota.Room, bytes int64) error {
 	return room.Await(ctx, bytes, cmp.Or(s.options.WriteTimeout, DefaultWriteTimeout))
+}
+
+// An OversizeError is why there is no room for a response.
+type OversizeError struct{ Err error }
+
+func (o OversizeError) Error() string {
+	return o.Err.Error() + "; read a large range with a limit, or by RangeStream"
 }

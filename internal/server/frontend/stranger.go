@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"context"
@@ -7,11 +7,8 @@ import (
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/cairn-kv/cairn/internal/base/incoming"
-	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
@@ -62,21 +59,4 @@ func WithoutStrangers(page http.Handler) http.Handler {
 		}
 		page.ServeHTTP(w, r)
 	})
-}
-
-// refuseStranger stops a stranger's call before its handler, while authentication is off. It spares
-// probes, and the calls that a client or a proxy makes before it has a token.
-func (s *Server) refuseStranger(ctx context.Context, method string) error {
-	switch {
-	case s.history.Current().Policy().Enabled() || !IsStranger(ctx):
-		return nil
-	case method == pb.Auth_Authenticate_FullMethodName, method == extension.FollowPath,
-		strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/"):
-		return nil
-	}
-	_, _, err := s.authorize(ctx, anyUser)
-	if err != nil {
-		s.warnings.Do(func() { s.options.Logger.Warn("refusing a caller without credentials", "error", err) })
-	}
-	return err
 }

@@ -1,4 +1,4 @@
-package etcdapi
+package workarounds
 
 import (
 	"errors"
@@ -17,8 +17,8 @@ func retainNothing() (bytes int64, release func()) { return 0, func() {} }
 func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const watches = 2 * readAheadMax
-		i, sent := WorkaroundsFor("grpc-python/1.51.1"), int64(0)
-		recv := i.readAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
+		i, sent := For("grpc-python/1.51.1"), int64(0)
+		recv := i.ReadAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
 			if sent++; sent > watches {
 				return nil, io.EOF
 			}
@@ -50,7 +50,7 @@ func TestNothingIsReadAheadOfAPaddedRequest(t *testing.T) {
 	for _, r := range []*pb.WatchRequest{outside, inside} {
 		synctest.Test(t, func(t *testing.T) {
 			asked := 0
-			recv := WorkaroundsFor("grpc-python/1.51.1").readAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
+			recv := For("grpc-python/1.51.1").ReadAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
 				asked++
 				return r, nil
 			}, retainNothing)
@@ -66,7 +66,7 @@ func TestNothingIsReadAheadOfAPaddedRequest(t *testing.T) {
 
 func TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose(t *testing.T) {
 	denied := &pb.WatchResponse{Created: true, Canceled: true, CancelReason: rpctypes.ErrGRPCPermissionDenied.Error()}
-	fresh, running := WorkaroundsFor("grpc-python/1.51.1"), WorkaroundsFor("grpc-python/1.51.1")
+	fresh, running := For("grpc-python/1.51.1"), For("grpc-python/1.51.1")
 	if err := fresh.Answer(denied); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 		t.Errorf("a stream with no watch ends with %v", err)
 	}
@@ -79,7 +79,7 @@ func TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose(t *testing.T) {
 func TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keys, ended := [][]byte{make([]byte, 2<<10), []byte("b")}, make(chan error, 1)
-		recv := WorkaroundsFor("grpc-python/1.51.1").readAhead(t.Context(), func(err error) { ended <- err }, func() (*pb.WatchRequest, error) {
+		recv := For("grpc-python/1.51.1").ReadAhead(t.Context(), func(err error) { ended <- err }, func() (*pb.WatchRequest, error) {
 			if len(keys) == 0 {
 				return nil, io.EOF
 			}
@@ -102,7 +102,7 @@ func TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey(t *testing.T) {
 func TestNothingIsReadAheadOfARequestThatWasLargeOnlyOnTheWire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		asked := 0
-		recv := WorkaroundsFor("grpc-python/1.51.1").readAhead(t.Context(), func(error) {}, func() (*pb.WatchRequest, error) {
+		recv := For("grpc-python/1.51.1").ReadAhead(t.Context(), func(error) {}, func() (*pb.WatchRequest, error) {
 			asked++
 			return new(pb.WatchRequest), nil
 		}, func() (int64, func()) { return 1 << 20, func() {} })

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"cmp"
@@ -12,7 +12,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -50,42 +49,6 @@ func newFollowerAccount() *quota.Account {
 	return quota.NewAnonymousLedger(quota.Limits{quota.Streams: 1, quota.Bytes: spareLimits[quota.Bytes]}).Open("follower")
 }
 
-// callers is what a Frontend needs to know of who is calling.
-type callers interface {
-	// userOfCall returns a call's user, or "" and whether it ought to have one. It must not block.
-	userOfCall(context.Context) (name string, anonymous bool)
-	// vet refuses a call that is anonymous, and ought not to be.
-	vet(context.Context) error
-}
-
-// noUsers is for a Frontend that leaves authentication to others.
-type noUsers struct{}
-
-func (noUsers) userOfCall(context.Context) (string, bool) { return "", false }
-func (noUsers) vet(context.Context) error                 { return nil }
-
-func (s *Server) userOfCall(ctx context.Context) (name string, anonymous bool) {
-	state := s.history.Current()
-	if state == nil {
-		return "", false
-	}
-	caller, refusal := s.checkAccess(ctx, state, anyUser)
-	if refusal != auth.Allowed {
-		return "", true
-	}
-	return caller.Name, false
-}
-
-func (s *Server) vet(ctx context.Context) error {
-	if s.history.Current() == nil {
-		if err := s.sync(ctx); err != nil {
-			return err
-		}
-	}
-	_, _, err := s.authorize(ctx, anyUser)
-	return err
-}
-
 // vetMessage lets an anonymous call send a large message now and then. A client that
 // merely lacks a token so gets the error that etcd gives, which may be about the request.
 // One that floods is refused before anything is decoded.
@@ -93,11 +56,11 @@ func (s *Frontend) vetMessage(ctx context.Context, bytes int) error {
 	if s.unvetted.AllowN(time.Now(), bytes) {
 		return nil
 	}
-	return s.callers.vet(ctx)
+	return s.options.Vet(ctx)
 }
 
-// clientFor returns the account to charge a new gRPC call to.
-func (s *Frontend) clientFor(ctx context.Context) (*quota.Account, error) {
+// ClientFor returns the account to charge a new gRPC call to.
+func (s *Frontend) ClientFor(ctx context.Context) (*quota.Account, error) {
 	c := connectionOf(ctx)
 	if c == nil {
 		return s.accountOn(ctx, s.gatewayClient(ctx)), nil
@@ -125,7 +88,7 @@ func hasRoomForACall(a *quota.Account) bool {
 }
 
 func (s *Frontend) accountOn(ctx context.Context, c *connection) *quota.Account {
-	user, anonymous := s.callers.userOfCall(ctx)
+	user, anonymous := s.options.UserOfCall(ctx)
 	switch {
 	case anonymous && c.anonymous.HasRoom(quota.Streams, 1) && c.anonymous.HasRoom(quota.Bytes, spareLimits[quota.Bytes]):
 		return c.anonymous
@@ -149,4 +112,22 @@ func (s *Frontend) gatewayClient(ctx context.Context) *connection {
 	c.account.Close() // the real connection keeps both open
 	c.anonymous.Close()
 	return c
+}
+
+// A Client is where a call comes from.
+type Client struct {
+	Address string
+	Account *quota.Account // of that address
+	// Connection is equal for the calls of one connection, and for all that the gateway makes.
+	Connection any
+}
+
+// Client returns where a call comes from, even if that is through the gateway.
+func (s *Frontend) Client(ctx context.Context) Client {
+	c := connectionOf(ctx)
+	client := c
+	if c == nil {
+		client = s.gatewayClient(ctx)
+	}
+	return Client{client.address, client.account, c}
 }

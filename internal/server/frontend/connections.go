@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"context"
@@ -63,6 +63,15 @@ func connectionOf(ctx context.Context) *connection {
 	return c
 }
 
+// CertifiedUser returns the user whom the certificate of a call's connection names, if that counts.
+// It reports false for a call that the gateway has made.
+func CertifiedUser(ctx context.Context) (name string, direct bool) {
+	if c := connectionOf(ctx); c != nil {
+		return c.user, true
+	}
+	return "", false
+}
+
 // connections counts a server's open sockets.
 type connections struct {
 	ledger    *quota.Ledger
@@ -83,7 +92,7 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 	}
 	err := all.makeRoom(c)
 	if err != nil {
-		c.refusal = limitError(err)
+		c.refusal = LimitError(err)
 	} else {
 		// Whoever serves the socket then fails to read it, and closes c.
 		c.keep = sync.OnceFunc(all.pending.Add(address, socket))

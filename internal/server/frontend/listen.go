@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"context"
@@ -48,7 +48,10 @@ func (s *Frontend) Serve(l net.Listener) error {
 	s.http.Handler = markingStrangers(gateway)
 	toHTTP := newHandoff(l.Addr())
 	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
-	go s.servePipe(pipe, closeGateway)
+	go func() {
+		s.ServePipe(pipe)
+		_ = closeGateway()
+	}()
 	go s.sendHeartbeats()
 	go s.closeRevoked()
 
@@ -67,15 +70,14 @@ func (s *Frontend) Serve(l net.Listener) error {
 	}
 }
 
-// servePipe serves the gateway's calls until Stop, and then closes its end.
-func (s *Frontend) servePipe(pipe net.Listener, closeGateway func() error) {
+// ServePipe serves gRPC to the gateway, on connections within the process. It returns once pipe and all of them are closed.
+func (s *Frontend) ServePipe(pipe net.Listener) {
 	var serving sync.WaitGroup
 	for conn, err := pipe.Accept(); err == nil; conn, err = pipe.Accept() {
 		socket := &grpcserver.Socket{Conn: conn}
 		serving.Go(func() { s.grpc.ServeConn(s.running, socket, socket) })
 	}
 	serving.Wait()
-	_ = closeGateway()
 }
 
 // route gives a connection of HTTP/2 to package rpc, and any other to net/http.

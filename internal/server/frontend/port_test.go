@@ -1,4 +1,4 @@
-package etcdapi_test
+package frontend_test
 
 import (
 	"crypto/tls"
@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 )
 
 func TestAClientThatIsTurnedAwayIsToldWhyOverTLS(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAClientThatIsTurnedAwayIsToldWhyOverTLS(t *testing.T) {
 	defer issuer.Close()
 	open := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	secure := &tls.Config{Certificates: issuer.TLS.Certificates, NextProtos: []string{"h2", "http/1.1"}}
-	port, err := etcdapi.Listen("127.0.0.1:0", open, secure, func() (bool, string) { return false, "AccessDenied" })
+	port, err := frontend.Listen("127.0.0.1:0", open, secure, func() (bool, string) { return false, "AccessDenied" })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ import (
 type gatewayBody struct {
 	io.ReadCloser
 	ctx        context.Context // says who is calling, as a gRPC call's does
-	callers    callers
+	vet        func(context.Context) error
 	account    *quota.Account
 	socket     *http.ResponseController
 	answer     answer
@@ -75,10 +75,10 @@ func (s *Frontend) withBody(api *runtime.ServeMux) http.HandlerFunc {
 			return
 		}
 		b := &gatewayBody{
-			ReadCloser: r.Body, callers: s.callers, account: s.accountOn(ctx, connectionOf(r.Context())),
+			ReadCloser: r.Body, vet: s.options.Vet, account: s.accountOn(ctx, connectionOf(r.Context())),
 			socket: http.NewResponseController(w), atEnd: r.ContentLength == 0,
 			// Base64 and field names make JSON longer than the request that it stands for.
-			messageMax: 2 * (s.options.MaxRequestBytes + messageOverheadBytes),
+			messageMax: 2 * (s.options.MaxRequestBytes + MessageOverheadBytes),
 		}
 		defer b.end()
 		var stopWaiting context.CancelFunc
@@ -118,7 +118,7 @@ func (b *gatewayBody) Read(p []byte) (int, error) {
 	case waiting > b.messageMax:
 		refusal = errBodyTooLong
 	case b.account.Anonymous() && before <= grpcserver.UnvettedBytesMax && b.arrived > grpcserver.UnvettedBytesMax:
-		refusal = b.callers.vet(b.ctx)
+		refusal = b.vet(b.ctx)
 	}
 	if refusal == nil && waiting > b.peak {
 		refusal, b.peak = b.charge(int64(jsonFactor*(waiting-b.peak))), waiting
@@ -179,7 +179,7 @@ func (b *gatewayBody) charge(n int64) error {
 		return nil
 	}
 	if err := b.account.TakeMore(quota.Bytes, n, b.charged); err != nil {
-		return limitError(err)
+		return LimitError(err)
 	}
 	b.charged += n
 	return nil

@@ -1,4 +1,4 @@
-package etcdapi
+package frontend
 
 import (
 	"crypto/tls"

@@ -1,0 +1,59 @@
+package frontend
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+)
+
+// resolveJSONPath is where the gateway serves Resolve. It takes {"id": "..."}, and answers {"revision": "..."}.
+const resolveJSONPath = "/v3/cairn/resolve"
+
+// registerResolveHandler is for Resolve what etcd's generated functions are for its own calls.
+func registerResolveHandler(_ context.Context, api *runtime.ServeMux, conn *grpc.ClientConn) error {
+	return api.HandlePath(http.MethodPost, resolveJSONPath, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
+		in, out := runtime.MarshalerForRequest(api, r)
+		fail := func(err error) { runtime.HTTPError(r.Context(), api, out, w, r, err) }
+		ctx, err := runtime.AnnotateContext(r.Context(), api, r, requestid.ResolvePath)
+		if err != nil {
+			fail(err)
+			return
+		}
+		body, revision := new(structpb.Struct), new(wrapperspb.Int64Value)
+		if err := in.NewDecoder(r.Body).Decode(body); err != nil {
+			fail(status.Errorf(codes.InvalidArgument, `cairn: the body is not {"id": "..."}: %v`, err))
+			return
+		}
+		if err := conn.Invoke(ctx, requestid.ResolvePath, wrapperspb.String(body.Fields["id"].GetStringValue()), revision); err != nil {
+			fail(err)
+			return
+		}
+		writeJSON(w, http.StatusOK, map[string]string{"revision": strconv.FormatInt(revision.Value, 10)})
+	})
+}
+
+// invitingNoSecondWrite returns an interceptor that applies requestid.WithoutID to another's errors.
+func invitingNoSecondWrite(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := next(ctx, request, info, handler)
+		if err != nil && requestid.TakesID(info.FullMethod, request) && len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) == 0 {
+			err = requestid.WithoutID(err)
+		}
+		return response, err
+	}
+}
+
+// ErrUnknown answers every write whose outcome is unknown. It must not have the
+// code of a context's error: on those etcd's Go client sends even a write again.
+var ErrUnknown = rpctypes.ErrGRPCTimeout
