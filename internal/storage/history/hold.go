@@ -9,15 +9,15 @@ import (
 // A Hold is the keys at one revision, for a reader that goes at its client's pace.
 //
 // A view keeps alive every version that is replaced while it exists, up to a copy of
-// the keys and their small values. A Hold lets go of its view once that has become costly, and then reads
+// the keys and their small values. A Hold lets go of its view once there is no room for that, or it is costly and idle, and then reads
 // on as any read of an old revision does.
 type Hold struct {
 	history  *History
 	revision int64
 
 	// History's lock guards these.
-	view      store.View // nil once it has been let go
-	published int64      // History's, when the state under the view was the newest
+	view store.View // nil once it has been let go
+	tenure
 }
 
 // Hold takes over a view, which is a recent state or has come from At. The caller
@@ -32,9 +32,11 @@ func (hold *Hold) keep(view store.View) {
 	h := hold.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	hold.view, hold.published = view, h.published
+	hold.view = view
 	if v, ok := view.(pastView); ok {
-		hold.published = v.published
+		hold.tenure = newTenure(v.base, v.published)
+	} else {
+		hold.tenure = newTenure(view.(*store.State), h.published)
 	}
 	h.holds[hold] = struct{}{}
 }
@@ -44,6 +46,7 @@ func (hold *Hold) View(ctx context.Context) (store.View, error) {
 	h := hold.history
 	h.mu.Lock()
 	view := hold.view
+	hold.use()
 	h.mu.Unlock()
 	if view != nil {
 		return view, nil
@@ -64,6 +67,6 @@ func (hold *Hold) Release() {
 
 // letGo needs History's lock.
 func (hold *Hold) letGo() {
-	hold.view = nil
+	hold.view, hold.base = nil, nil
 	delete(hold.history.holds, hold)
 }

@@ -66,17 +66,14 @@ func (h *History) Memory() (m Memory) {
 	h.index.mu.RUnlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	oldest := h.published
-	for _, p := range h.kept {
-		oldest = min(oldest, p.published)
-	}
-	for hold := range h.holds {
-		oldest = min(oldest, hold.published)
-	}
 	m.Records = h.recent.bytes + h.lingering.bytes
 	if states := h.newest.states; len(states) > 0 { // the one before a large deletion outlasts that record
 		m.Records = max(m.Records, h.newest.bytes-states[0].bytes)
 	}
-	m.Records += h.published - oldest
+	var displaced, keptAlive int64 // since the oldest view, and by each
+	for _, t := range h.tenures() {
+		displaced, keptAlive = max(displaced, h.published-t.published), keptAlive+t.keptAlive(h.published)
+	}
+	m.Records += min(displaced, keptAlive)
 	return m
 }

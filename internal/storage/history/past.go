@@ -19,14 +19,6 @@ import (
 )
 
 const (
-	// A view that took work to make is kept for the list that is paging through it:
-	// at most keptViewsMax of them, each until it has been idle for keptViewIdle,
-	// or keeps alive about twice Options.RecentBytes of versions replaced since.
-	keptViewsMax = 16
-	keptViewIdle = 30 * time.Second
-	// Beyond that, views stay only while pages keep being read of them, and their keys together fit that much
-	// memory. A list that loses its view must get every key that has changed since from the bucket.
-	costlyViewIdle = 2 * time.Second
 	// baseSharedFor is longer than most reads of the past take, so few bases are alive at once.
 	baseSharedFor = 10 * time.Second
 
@@ -81,7 +73,7 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 		}
 		h.mu.Lock()
 		if p = h.kept.use(revision); p == nil { // or another reader was first
-			p = &past{revision: revision, base: now, published: published, used: time.Now()}
+			p = &past{revision: revision, tenure: newTenure(now, published)}
 			h.kept.add(p)
 		}
 		h.mu.Unlock()
@@ -116,73 +108,13 @@ func (h *History) shareBase(now *store.State, published, revision int64) (*store
 // changed in between.
 type past struct {
 	revision int64
-	base     *store.State
 	// changed is the last difference worked out. The pages of a list each read a
 	// part of the range before, so the first one's serves them all.
 	changed atomic.Pointer[difference]
 	// readKeys and readBytes count the old versions read since the last prefetch.
 	readKeys, readBytes atomic.Int64
 
-	published int64     // History's, when base was taken
-	used      time.Time // guarded by History's lock
-	paged     bool      // it has been read more than once; likewise
-}
-
-type keptViews []*past
-
-func (k keptViews) use(revision int64) *past {
-	for _, p := range k {
-		if p.revision == revision {
-			p.used, p.paged = time.Now(), true
-			return p
-		}
-	}
-	return nil
-}
-
-func (k *keptViews) add(p *past) {
-	if len(*k) == keptViewsMax {
-		idlest := slices.MinFunc(*k, func(a, b *past) int { return a.used.Compare(b.used) })
-		*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
-	}
-	*k = append(*k, p)
-}
-
-func (h *History) expireViews(now time.Time) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	costly := func(published int64) bool { return h.published-published > 2*h.options.RecentBytes }
-	// However much is written, a view keeps alive no more than its own keys.
-	room := 2 * h.options.RecentBytes
-	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool {
-		if !costly(p.published) {
-			return now.Sub(p.used) > keptViewIdle
-		}
-		if !p.paged || now.Sub(p.used) > costlyViewIdle || p.base.MemoryBytes() > room {
-			return true
-		}
-		room -= p.base.MemoryBytes()
-		return false
-	})
-	for hold := range h.holds {
-		// Each past has its difference, so holds may not keep alive those that others have displaced.
-		v, isPast := hold.view.(pastView)
-		if costly(hold.published) || isPast && len(h.kept) == keptViewsMax && !slices.Contains(h.kept, v.past) {
-			hold.letGo()
-		}
-	}
-}
-
-// hasViewBefore reports whether a view is in use that is older than a reading of h.published.
-func (h *History) hasViewBefore(published int64) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for hold := range h.holds {
-		if hold.published < published {
-			return true
-		}
-	}
-	return slices.ContainsFunc(h.kept, func(p *past) bool { return p.published < published })
+	tenure
 }
 
 // A difference is the keys of a range that changed between a past's revision and

@@ -35,6 +35,7 @@ type Options struct {
 	ReadAheadBytes int64
 	RecentBytes    int64
 	OldBytes       int64
+	KeysBytes      int64
 	IndexBytes     int64
 	BlockBytes     int
 	// Values configures the cache of large values. By default it holds none.
@@ -90,7 +91,7 @@ func (n *Node) Restart() {
 	n.stop()
 	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
-		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes,
+		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
 	})
 	n.History.SetPeers(n.options.Peers)
 	n.Flush()

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// A list that loses its view must get each key that has changed since from the bucket, by a request of its own.
+// That slows it, so that more keys change. Hence a view stays for as long as it is read and there is room.
+// See journal/770-a-list-that-did-not-end.md.
+
+const (
+	// A view that took work to make is kept for the list that is paging through it: at most keptViewsMax of them,
+	// each until it has been idle for keptViewIdle. A list whose pages go to the nodes in turn leaves each idle for long.
+	keptViewsMax = 16
+	keptViewIdle = 30 * time.Second
+	// When room is short, views that have been idle for about so much longer than others go first.
+	idleStep = 2 * time.Second
+	// A view puts off the sweeps of the cache for shortViewLife, by when most have gone. After that each sweep walks it.
+	shortViewLife = keptViewIdle + 15*time.Second
+)
+
+// A tenure is a reader's use of an old state.
+type tenure struct {
+	base      *store.State
+	published int64 // History's, when base was the newest
+	began     time.Time
+
+	// History's lock guards these.
+	used  time.Time
+	paged bool // it has been read more than once
+}
+
+func newTenure(base *store.State, published int64) tenure {
+	now := time.Now()
+	return tenure{base: base, published: published, began: now, used: now}
+}
+
+func (t *tenure) use() { t.used, t.paged = time.Now(), true }
+
+// keptAlive estimates the memory that t costs, by History's published. However much is written, that is no more than its own keys.
+func (t *tenure) keptAlive(published int64) int64 {
+	return min(published-t.published, t.base.MemoryBytes())
+}
+
+type keptViews []*past
+
+func (k keptViews) use(revision int64) *past {
+	for _, p := range k {
+		if p.revision == revision {
+			p.use()
+			return p
+		}
+	}
+	return nil
+}
+
+// add expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
+func (k *keptViews) add(p *past) {
+	if len(*k) == keptViewsMax {
+		end := func(p *past) time.Time { return p.used.Add(min(p.used.Sub(p.began), keptViewIdle)) }
+		idlest := slices.MinFunc(*k, func(a, b *past) int { return end(a).Compare(end(b)) })
+		*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+	}
+	*k = append(*k, p)
+}
+
+// tenures returns those of the kept views and of the holds. The caller holds mu.
+func (h *History) tenures() (all []*tenure) {
+	for _, p := range h.kept {
+		all = append(all, &p.tenure)
+	}
+	for hold := range h.holds {
+		all = append(all, &hold.tenure)
+	}
+	return all
+}
+
+// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose.
+func rank(all []*tenure, now time.Time) []*tenure {
+	slices.SortFunc(all, func(a, b *tenure) int {
+		return cmp.Or(cmp.Compare(now.Sub(a.used)/idleStep, now.Sub(b.used)/idleStep), a.began.Compare(b.began))
+	})
+	return all
+}
+
+// unaffordable returns the tenures that keep too much alive. Any may keep twice Options.RecentBytes. Those that are being read
+// share as much again, and half of the memory that the live keys leave unused: a restore needs the rest. The caller holds mu.
+func (h *History) unaffordable(now time.Time) map[*tenure]bool {
+	free := 2 * h.options.RecentBytes
+	room := free + max(0, h.options.KeysBytes-h.Current().MemoryBytes())/2
+	costly := slices.DeleteFunc(h.tenures(), func(t *tenure) bool { return h.published-t.published <= free })
+	ended, charged := map[*tenure]bool{}, map[*store.State]bool{}
+	for _, t := range rank(costly, now) {
+		switch bytes := t.keptAlive(h.published); {
+		case !t.paged || now.Sub(t.used) > keptViewIdle || !charged[t.base] && bytes > room:
+			ended[t] = true
+		case !charged[t.base]:
+			charged[t.base], room = true, room-bytes
+		}
+	}
+	return ended
+}
+
+func (h *History) expireViews(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ended := h.unaffordable(now)
+	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return ended[&p.tenure] || now.Sub(p.used) > keptViewIdle })
+	for hold := range h.holds {
+		// Each past has its difference, so holds may not keep alive those that others have displaced.
+		v, isPast := hold.view.(pastView)
+		if ended[&hold.tenure] || isPast && len(h.kept) == keptViewsMax && !slices.Contains(h.kept, v.past) {
+			hold.letGo()
+		}
+	}
+}
+
+// hasYoungViewBefore reports whether a sweep should wait for a view that is older than a reading of h.published.
+func (h *History) hasYoungViewBefore(published int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.tenures(), func(t *tenure) bool { return t.published < published && time.Since(t.began) < shortViewLife })
+}
+
+// basesBefore returns the states under such views, young or old, but no more than a sweep has time to walk.
+func (h *History) basesBefore(published int64) (bases []*store.State) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, t := range rank(h.tenures(), time.Now()) {
+		if t.published < published && len(bases) < keptViewsMax && !slices.Contains(bases, t.base) {
+			bases = append(bases, t.base)
+		}
+	}
+	return bases
+}
