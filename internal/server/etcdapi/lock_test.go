@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -377,4 +378,32 @@ func TestAJSONCampaignIsRefusedOnlyIfItWouldChangeItsKeysValue(t *testing.T) {
 	}
 	// A caller that can be pinged is answered as etcd would.
 	must(v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte("a")}))
+}
+
+func TestALockReadsAgainOnlyIfJoiningWasSlow(t *testing.T) {
+	node, ctx := apitest.NewNode(t), t.Context()
+	var reads, delay atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{
+		Node:   node,
+		OnSync: func(context.Context) error { reads.Add(1); return nil },
+		OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+			defer time.Sleep(time.Duration(delay.Load()))
+			return node.Submit(ctx, p)
+		},
+	}, etcdapi.Options{})
+	r := f.lockRequest()
+	readsOfALock := func() int64 {
+		reads.Store(0)
+		must(f.locks().Lock(ctx, r))
+		return reads.Load()
+	}
+	for began := time.Now(); readsOfALock() != 1; {
+		if time.Since(began) > time.Minute {
+			t.Fatal("no lock made do with one read")
+		}
+	}
+	delay.Store(int64(50 * time.Millisecond))
+	if n := readsOfALock(); n != 2 {
+		t.Errorf("a slow lock made %d reads", n)
+	}
 }

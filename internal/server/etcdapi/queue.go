@@ -30,6 +30,10 @@ import (
 // withdrawTimeout bounds the attempt to leave a queue for a caller that gave up.
 const withdrawTimeout = 3 * time.Second
 
+// quickJoin is how long the read and the write that join a queue may take, and still stand in for
+// a read after them. The answer is linearizable either way, but a slow one is more likely to be outdated.
+const quickJoin = 20 * time.Millisecond
+
 var errPlaceContested = requestid.Refused(codes.Unavailable, errors.New("another call with this lease changed its key meanwhile"))
 
 var errProclaimed = requestid.Refused(codes.FailedPrecondition,
@@ -73,6 +77,7 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 	if len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) > 0 {
 		return q.acquireOnce(ctx, p, join)
 	}
+	began := time.Now()
 	put, err := q.put(ctx, join)
 	if revision, applied := requestid.AppliedAt(err); applied {
 		if _, denied := q.current(ctx); denied != nil { // as the wait would have found
@@ -86,7 +91,7 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 		return waiter{}, nil, err
 	}
 	p.created = createdAt(put)
-	header, err := q.awaitFirst(ctx, p)
+	header, err := q.awaitFirst(ctx, p, time.Since(began) < quickJoin)
 	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
 		err = q.withdraw(ctx, p, put.Header.Revision, err)
 	}
@@ -101,7 +106,7 @@ func (q lockQueue) acquireOnce(ctx context.Context, p waiter, join *pb.PutReques
 		return waiter{}, nil, err
 	}
 	p.created = createdAt(put)
-	header, err := q.awaitFirst(ctx, p)
+	header, err := q.awaitFirst(ctx, p, false) // the put may have been made long ago, by another copy
 	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
 		err = requestid.Applied(put.Header.Revision, err)
 	}
@@ -216,10 +221,10 @@ func withCompare(condition *pb.Compare, c store.Command) *pb.TxnRequest {
 	return c.Txn
 }
 
-// awaitFirst returns once nobody is ahead of p.
-func (q lockQueue) awaitFirst(ctx context.Context, p waiter) (*pb.ResponseHeader, error) {
-	for {
-		state, err := q.current(ctx)
+// awaitFirst returns once nobody is ahead of p. synced says that this node's state has just been made linearizable.
+func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.ResponseHeader, error) {
+	for ; ; synced = false {
+		state, _, err := q.read(ctx, 0, synced, mayRead(q.keys.Start, q.keys.End))
 		if err != nil {
 			return nil, err
 		}
