@@ -69,14 +69,15 @@ func (s *Server) makeSnapshot(ctx context.Context, out *snapshotSender) (err err
 	}
 	keys := state.Keys() // a slow client must not keep the whole state alive
 	out.revision = state.Revision()
+	var release func(keys int)
 	if remnant == nil {
-		release, err := s.history.PinFetched(ctx, state)
-		if err != nil {
+		if release, err = s.history.PinFetched(ctx, state); err != nil {
 			return out.failure(err)
 		}
 		defer release(keys)
 	} else {
-		defer s.history.Pin(state)(keys)
+		release = s.history.Pin(state)
+		defer release(keys)
 		if err := s.backend.(Halter).CheckRemnant(ctx, remnant.Position()); err != nil {
 			return status.Errorf(codes.FailedPrecondition, "cairn: %v", err)
 		}
@@ -87,7 +88,14 @@ func (s *Server) makeSnapshot(ctx context.Context, out *snapshotSender) (err err
 		buffer = slices.Grow(buffer[:0], int(store.UnloadedBytes(kvs)))
 		return s.history.LoadInParallel(ctx, kvs, buffer)
 	})
-	if err := etcdsnap.Write(ctx, state, s.claimFileRevision(ctx, out.revision), load, out.add); err != nil {
+	claimed := s.claimFileRevision(ctx, out.revision)
+	// Write asks for the revision once it has every value, so nothing can be lost any more.
+	revision := sync.OnceValue(func() int64 {
+		release(keys)
+		out.sendEarly()
+		return claimed()
+	})
+	if err := etcdsnap.Write(ctx, state, revision, load, out.add); err != nil {
 		return out.failure(err)
 	}
 	return nil
@@ -123,6 +131,7 @@ type snapshotSender struct {
 	pieces     [][]byte        // that room is for
 	spool      *etcdsnap.Spool // or nil
 	diskFailed bool
+	sendFailed error // in sendEarly
 }
 
 // add takes the next piece from etcdsnap.Write.
@@ -132,6 +141,8 @@ func (o *snapshotSender) add(piece []byte, remaining int64) error {
 		o.findRoom()
 	}
 	switch {
+	case o.sendFailed != nil:
+		return o.sendFailed
 	case o.room.Bytes() > 0:
 		o.pieces = append(o.pieces, bytes.Clone(piece))
 	case o.spool == nil:
@@ -164,12 +175,17 @@ func (o *snapshotSender) failure(err error) error {
 	return snapshotError(err)
 }
 
+// sendEarly sends the pieces that are in memory. A file that is too large for that has taken longer to make than its revision to claim.
+func (o *snapshotSender) sendEarly() {
+	for len(o.pieces) > 0 && o.sendFailed == nil {
+		o.sendFailed = o.send(o.pieces[0])
+		o.pieces[0], o.pieces = nil, o.pieces[1:]
+	}
+}
+
 func (o *snapshotSender) sendHeld() error {
-	for i, piece := range o.pieces {
-		if err := o.send(piece); err != nil {
-			return snapshotError(err)
-		}
-		o.pieces[i] = nil
+	if o.sendEarly(); o.sendFailed != nil {
+		return snapshotError(o.sendFailed)
 	}
 	if o.spool != nil {
 		if err := o.spool.Each(o.send); err != nil {

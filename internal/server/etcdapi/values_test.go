@@ -1,7 +1,10 @@
 package etcdapi_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -219,4 +222,30 @@ func TestListsThatShareMemoryEachGetTheirOwnValues(t *testing.T) {
 		})
 	}
 	reading.Wait()
+}
+
+func TestASnapshotIsSentWhileItsRevisionIsClaimed(t *testing.T) {
+	const revision = 0x0123456789ab
+	claimed, claim := context.WithTimeout(t.Context(), time.Minute)
+	defer claim()
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{FileRevision: func(context.Context, int64, bool) int64 {
+		<-claimed.Done()
+		return revision
+	}})
+	for k := range 8 {
+		must(f.Put(t.Context(), fmt.Sprint(k), strings.Repeat("v", 256<<10)))
+	}
+	stream := must(pb.NewMaintenanceClient(f.ActiveConnection()).Snapshot(t.Context(), new(pb.SnapshotRequest)))
+	file := must(stream.Recv()).Blob
+	if claimed.Err() != nil {
+		t.Fatal("the first piece waited for the claim")
+	}
+	claim()
+	for r, err := stream.Recv(); err != io.EOF; r, err = stream.Recv() {
+		file = append(file, must(r, err).Blob...)
+	}
+	database := file[:len(file)-sha256.Size]
+	if sum := sha256.Sum256(database); !bytes.HasSuffix(file, sum[:]) || !bytes.Contains(database, binary.BigEndian.AppendUint64(nil, revision)) {
+		t.Error("the file lacks its hash or its revision")
+	}
 }
