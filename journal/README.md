@@ -130,6 +130,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [661](661-a-pass-that-never-reached-memory.md) A pass that never reached memory, and what bounds a storm
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
+- [770](770-a-list-that-did-not-end.md) A list that did not end keeps its view and its values
 - [551](551-the-index-in-sorted-batches.md) The index takes changes in sorted batches, and records wait for it
 - [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
 - [206](206-replaying-chunks-that-omit-values.md) Replaying chunks that omit their previous values
