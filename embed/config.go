@@ -49,7 +49,8 @@ type Config struct {
 	Replicas                                           int
 	Retention, RestorePeriod, DeleteGrace, OutageLease *time.Duration
 
-	// ConfirmFromDisk makes a single node with a Bucket quick, and has it lose its last writes with its disk.
+	// ConfirmFromDisk makes a single node with a Bucket quick. It is off because the node then loses its last writes with its disk.
+	// Turn it on where that is better than running three nodes. See journal/600-a-first-run.md.
 	ConfirmFromDisk                     bool
 	Lease, LeaderTimeout, FlushInterval time.Duration
 

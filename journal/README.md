@@ -224,6 +224,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [157](157-the-run-queue.md) Floods, and Go's run queue
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
+- [810](810-two-packages-split.md) Two packages split, and a search for duplicates and dead code
+- [811](811-switches-that-had-no-page.md) The switches that are off by default and had no page
 
 ## Work on a branch that never landed
 

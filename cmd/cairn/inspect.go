@@ -16,7 +16,7 @@ func inspectCommand() *cobra.Command {
 	}
 	source := newBucketFlag(cmd, "bucket", "the bucket to read")
 	// This shows what was written, and not only where and when. It is off because values may be secrets. Give it when you need a value
-	// and the output stays private. The gain was not measured, and no journal entry decides this.
+	// and the output stays private. See journal/811-switches-that-had-no-page.md.
 	values := cmd.PersistentFlags().Bool("values", false, "print values too, which may be secrets")
 	add := func(use, short string, args int, show func(context.Context, *inspect.Inspector, []string) error) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {

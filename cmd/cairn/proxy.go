@@ -58,15 +58,14 @@ func proxyCommand() *cobra.Command {
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:23790", "address for etcd clients, or several with commas")
 	flags.StringSliceVar(&cfg.ClientAdvertise, "client-advertise", nil, "URLs that the member list gives for every node (default: the address that the caller reached)")
 	// This gains metrics and health checks for callers that have no certificate. It is off because the client port serves them too.
-	// Give it if that port demands certificates, or for --enable-pprof. The gain was not measured. No journal entry decides this: see
-	// docs/guide/clients.md.
+	// Give it if that port demands certificates, or for --enable-pprof. See journal/811-switches-that-had-no-page.md.
 	flags.StringVar(&cfg.HTTPListen, "http-listen", "", "one more address for metrics and health checks, without TLS")
 	flags.StringVar(&cfg.NodeTLS.CAFile, "cacert", "", "CA of the nodes' certificates; like the next two files, read for each connection")
 	flags.StringVar(&cfg.NodeTLS.CertFile, "cert", "", "certificate to show to the nodes")
 	flags.StringVar(&cfg.NodeTLS.KeyFile, "key", "", "key of --cert")
 	// This lets a client that is known by its certificate keep its user behind the proxy. It is off because everyone who reaches the
-	// proxy then has that user's rights. Turn it on for a sidecar that has its one client's certificate. The gain was not measured. No
-	// journal entry decides this: see docs/guide/clients.md.
+	// proxy then has that user's rights. Turn it on for a sidecar that has its one client's certificate.
+	// See journal/811-switches-that-had-no-page.md.
 	flags.BoolVar(&cfg.LendIdentity, "lend-identity", false, "let every caller without a token act as the user that --cert names")
 	clientTLSFlags(flags, &cfg.ClientTLS)
 	// This gains a proxy that other machines can use without certificates. It is off because they could then reach, through it, nodes

@@ -101,8 +101,8 @@ func peerTLSFlags(flags *pflag.FlagSet, files *transport.Files) {
 func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 	// The first two turn on TLS, which keeps values and passwords from the network. The third admits only clients with a certificate,
 	// and the fourth shuts out revoked ones. They are off because only the operator has the files. Give the first two whenever clients
-	// come from other machines, and the others if clients have certificates. Neither gain nor cost was measured. No journal entry
-	// decides this: see docs/operate/security.md.
+	// come from other machines, and the others if clients have certificates.
+	// See docs/operate/security.md and journal/811-switches-that-had-no-page.md.
 	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
 	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
 	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")

@@ -23,8 +23,8 @@ func statusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	source := newBucketFlag(cmd, "bucket", "the cluster's home")
-	// This gains output that a program can read. It is off because people read a table more easily. Give it in scripts. The gain was
-	// not measured. journal/88-seeing-what-it-does.md is about the command, but does not decide this.
+	// This gains output that a program can read. It is off because people read a table more easily. Give it in scripts.
+	// See journal/811-switches-that-had-no-page.md.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON instead of a table")
 	timeout := cmd.Flags().Duration("node-timeout", 2*time.Second, "how long to wait for the nodes' answers")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

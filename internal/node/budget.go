@@ -55,7 +55,7 @@ type budget struct {
 // This file is the only place that knows how a node's memory is divided.
 //
 // The shares that can be in use together fit the memory. They seldom all are, and
-// garbage gets the rest, up to the limit that package governor gives the collector.
+// garbage gets the rest, up to the limit that package gctuner gives the collector.
 // Each stops growing at the size beyond which nothing gets faster.
 func (c *Config) splitMemory() {
 	if c.MemoryBytes == 0 {

@@ -13,7 +13,7 @@ type clientGate struct {
 	accepts atomic.Pointer[func() bool] // nil until the node has a role
 }
 
-// check is an etcdapi.Gate.
+// check is a frontend.Gate.
 func (g *clientGate) check() (open bool, reason string) {
 	if accepts := g.accepts.Load(); accepts != nil && (*accepts)() {
 		return true, ""

@@ -17,8 +17,7 @@ import (
 const showing = "CAIRNTEST_SHOW_BUG"
 
 // -known shows the remaining open bugs too. It is off because their tests would slow CI, or fail it by chance. Give it when you
-// work on one, or to see that the list is still true. The gain was not measured. No journal entry decides this; each bug's
-// own says if its test needs it.
+// work on one, or to see that the list is still true. See journal/811-switches-that-had-no-page.md.
 var slow = flag.Bool("known", false, "also run the tests of open bugs that are slow, or that depend on chance")
 
 // Bug expects the calling test to fail, with output that matches the regular expression symptom. The test is then

@@ -17,7 +17,7 @@ import (
 )
 
 // -picture makes the README's pictures. It is off because that takes two minutes and checks nothing more. Give it after a change
-// to the page. The gain was not measured, and no journal entry decides this.
+// to the page. See journal/811-switches-that-had-no-page.md.
 var pictureDir = flag.String("picture", "", "directory for pictures of the status page, which take two minutes")
 
 func must(t *testing.T, err error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/wire"
 )
 
-// As in package peer, a process dials every node that it has met, sends on
+// As in package transport, a process dials every node that it has met, sends on
 // what it dialled, and gives up a stream that has been silent for long: a second
 // more than either end's leader timeout, if that is longer.
 const (

@@ -45,10 +45,10 @@ type plan struct {
 	diskReserveBytes     int64 // that the backlog leaves to the log
 
 	// With datagrams, messages overtake each other and vanish without a stream
-	// breaking. Package peer never does that, but the protocol must not care.
+	// breaking. Package transport never does that, but the protocol must not care.
 	datagrams bool
 	encoded   bool // messages go through package wire
-	// With heartbeats, streams carry signs of life as package peer's do. Without,
+	// With heartbeats, streams carry signs of life as package transport's do. Without,
 	// only messages are such signs, which is the worst case.
 	heartbeats bool
 	// leaderTimeouts are those that a node may be started with, instead of config's.

@@ -232,7 +232,7 @@ func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
 	f := serveFaulty(t, backend, etcdapi.Options{WriteTimeout: time.Minute})
 	kv, txn, ended := f.kv(), nestedPuts("a", 8), make(chan error, calls)
 	// gRPC's client sends the headers of all its new calls before any message. On a busy
-	// machine, so many at once can keep it from the messages for longer than rpc.StallTimeout.
+	// machine, so many at once can keep it from the messages for longer than grpcserver.StallTimeout.
 	for begun := int64(1); begun <= calls; begun++ {
 		go func() { ended <- failure(kv.Txn(t.Context(), txn)) }()
 		if begun%1000 == 0 {

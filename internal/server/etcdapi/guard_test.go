@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// This takes twice rpc.StallTimeout.
+// This takes twice grpcserver.StallTimeout.
 func TestAStreamThatIsNotReadGivesUpItsMemoryToOneThatIs(t *testing.T) {
 	t.Parallel()
 	node, ctx := apitest.NewNodeWith(t, watch.Options{QueuedBytes: 64 << 10}), t.Context()

@@ -23,7 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
-// A gatewayBody is a request to the gateway, under the rules that package rpc has for a
+// A gatewayBody is a request to the gateway, under the rules that package grpcserver has for a
 // message: it is charged as it arrives, it must keep arriving, and it may be large
 // only if its sender is known.
 //

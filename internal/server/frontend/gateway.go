@@ -128,7 +128,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 // socketKey is the metadata by which the gateway names, in Frontend.sockets, the confirmClient of a Lock or a Campaign.
 const socketKey = "cairn-socket"
 
-// ConfirmCaller is rpc.ConfirmCaller, for a Lock or a Campaign. The gateway answers the ping for its clients,
+// ConfirmCaller is grpcserver.ConfirmCaller, for a Lock or a Campaign. The gateway answers the ping for its clients,
 // so it must confirm those in its turn.
 func (s *Frontend) ConfirmCaller(ctx context.Context) error {
 	if err := grpcserver.ConfirmCaller(ctx); err != nil || connectionOf(ctx) != nil {

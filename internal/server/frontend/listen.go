@@ -80,7 +80,7 @@ func (s *Frontend) ServePipe(pipe net.Listener) {
 	serving.Wait()
 }
 
-// route gives a connection of HTTP/2 to package rpc, and any other to net/http.
+// route gives a connection of HTTP/2 to package grpcserver, and any other to net/http.
 func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 	c, err := s.connections.add(socket)
 	if err != nil {

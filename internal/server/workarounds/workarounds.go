@@ -168,7 +168,7 @@ func (i *impatience) isNeeded() bool {
 }
 
 // ReadAhead returns recv for a caller that may be busy with one request when the next arrives. As with recv,
-// each stays charged to its client until the caller asks for the next: retain is rpc.Call's.
+// each stays charged to its client until the caller asks for the next: retain is grpcserver.Call's.
 func (i *impatience) ReadAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (bytes int64, release func())) func() (*pb.WatchRequest, error) {
 	if i == nil {
 		return recv

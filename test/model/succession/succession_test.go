@@ -13,6 +13,8 @@ import (
 	"testing"
 )
 
+// -deep reaches more states. It is off because it is too slow and large for CI. Give it after a change to the
+// model or to succession. See journal/700-the-line-of-succession.md.
 var deep = flag.Bool("deep", false, "search wider bounds too, which takes minutes and gigabytes")
 
 const (
