@@ -32,6 +32,8 @@ type Config struct {
 	Name     string
 	Zone     string
 	ReadOnly bool
+	// EncryptionKeyFile is for a cluster that [InitEncrypted] has made, or that has no Bucket.
+	EncryptionKeyFile string
 
 	// Logger receives the node's log. By default that is discarded.
 	Logger *slog.Logger
@@ -83,6 +85,7 @@ type PeerTLS struct {
 func (c *Config) nodeConfig() node.Config {
 	n := node.DefaultConfig()
 	n.Name, n.Bucket, n.DataDir, n.ReadOnly = c.Name, c.Bucket, c.DataDir, c.ReadOnly
+	n.EncryptionKeyFile = c.EncryptionKeyFile
 	n.ClientListen, n.ClientAdvertise = cmp.Or(c.ClientListen, anyLoopbackPort), c.ClientAdvertise
 	n.PeerListen, n.PeerAdvertise = cmp.Or(c.PeerListen, anyLoopbackPort), c.PeerAdvertise
 	n.HTTPListen = cmp.Or(c.HTTPListen, anyLoopbackPort)

@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/node"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
@@ -34,7 +35,19 @@ var ErrStopped = errors.New("the node has stopped")
 // Init makes a new, empty cluster in a bucket, as `cairn init` does, unless there is one already.
 // Call it once, and not whenever a node starts: a mistyped URL would then make a second cluster.
 func Init(ctx context.Context, bucket string) error {
-	_, _, err := node.Init(ctx, bucket, slog.New(slog.DiscardHandler))
+	_, _, err := node.Init(ctx, bucket, nil, slog.New(slog.DiscardHandler))
+	return err
+}
+
+// InitEncrypted is Init for a cluster that is encrypted with the first key in a file. See docs/operate/encryption.md.
+func InitEncrypted(ctx context.Context, bucket, keyFile string) error {
+	if keyFile == "" {
+		return errors.New("the name of the key file is empty")
+	}
+	keys, err := crypt.Load(keyFile)
+	if err == nil {
+		_, _, err = node.Init(ctx, bucket, keys, slog.New(slog.DiscardHandler))
+	}
 	return err
 }
 

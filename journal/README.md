@@ -196,6 +196,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [511](511-releases-and-the-chart.md) Releases and the chart
 - [620](620-etcds-monitoring.md) etcd's metrics, where they are true
 - [720](720-a-second-copy.md) A second copy that is only ever added to
+- [800](800-encryption.md) Encryption, and changing its key in place
 - [721](721-undoing-a-mistake.md) Undoing a mistake from the bucket
 - [733](733-breaking-backup-undo-and-the-live-import.md) Breaking the backup, undo and the live import
 - [735](735-breaking-the-default-path.md) Breaking what changed on the default path

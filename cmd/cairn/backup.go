@@ -30,8 +30,9 @@ func backupCommand() *cobra.Command {
 			"No node serves a backup: `cairn restore` makes a cluster from it.",
 		Args: cobra.NoArgs,
 	}
-	source := newBucketFlag(cmd, "bucket", "the cluster's bucket")
-	destination := newBucketFlag(cmd, "to", "where the backup is kept")
+	keys := newKeyFlag(cmd)
+	source := newBucketFlag(cmd, "bucket", "the cluster's bucket").withKeys(keys)
+	destination := newBucketFlag(cmd, "to", "where the backup is kept").withKeys(keys)
 	// This keeps the copy seconds behind. It is off because the command then never exits. Turn it on for a
 	// service, and leave it off for a job that runs on a schedule. See journal/720-a-second-copy.md.
 	follow := cmd.Flags().Bool("follow", false, "go on copying new writes until stopped")

@@ -15,12 +15,21 @@ import (
 )
 
 // A bucketFlag is a required flag that names a bucket.
-type bucketFlag struct{ url string }
+type bucketFlag struct {
+	url  string
+	keys *keyFlag // is nil for a command that reads no data
+}
 
 func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
 	f := new(bucketFlag)
 	cmd.PersistentFlags().StringVar(&f.url, name, "", usage+": "+stores.Forms)
 	_ = cmd.MarkPersistentFlagRequired(name) // fails only if there is no such flag
+	return f
+}
+
+// withKeys is for a command that reads or writes the bucket's data.
+func (f *bucketFlag) withKeys(keys *keyFlag) *bucketFlag {
+	f.keys = keys
 	return f
 }
 
@@ -34,8 +43,12 @@ func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
 }
 
 func (f *bucketFlag) openBucket(cmd *cobra.Command) (bucket.Bucket, archive.Options, error) {
+	keys, err := f.keys.ring()
+	if err != nil {
+		return nil, archive.Options{}, err
+	}
 	b, err := stores.Open(bucket.WithLogger(cmd.Context(), progressLogger(cmd)), f.url)
-	return b, archive.Options{URL: f.url, Open: stores.Open, Logger: progressLogger(cmd)}, err
+	return b, archive.Options{URL: f.url, Keys: keys, WithoutData: f.keys == nil, Open: stores.Open, Logger: progressLogger(cmd)}, err
 }
 
 // openEither returns a cluster's archive, or else a backup.

@@ -29,5 +29,6 @@ func devCommand() *cobra.Command {
 	flags.IntVar(&config.Nodes, "nodes", 3, "number of nodes")
 	flags.StringVar(&config.Dir, "dir", ".cairn", "directory for the bucket, the nodes' data and the logs")
 	flags.IntVar(&config.Port, "port", 2379, "the first node's client port; all other ports are counted from it")
+	flags.Var((*keyPath)(&config.EncryptionKeyFile), keyFlagName, keyFlagUsage)
 	return cmd
 }

@@ -18,9 +18,13 @@ func initCommand() *cobra.Command {
 		Example: "  cairn init --bucket s3://my-bucket/prod",
 		Args:    cobra.NoArgs,
 	}
-	location := newBucketFlag(cmd, "bucket", "where the new cluster will live")
+	location := newBucketFlag(cmd, "bucket", "where the new cluster will live").withKeys(newKeyFlag(cmd))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, made, err := node.Init(cmd.Context(), location.url, progressLogger(cmd))
+		keys, err := location.keys.ring()
+		if err != nil {
+			return err
+		}
+		cluster, made, err := node.Init(cmd.Context(), location.url, keys, progressLogger(cmd))
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ func inspectCommand() *cobra.Command {
 		Use:   "inspect",
 		Short: "Show the head, a chunk, a snapshot or a key's history, from the bucket alone",
 	}
-	source := newBucketFlag(cmd, "bucket", "the bucket to read")
+	source := newBucketFlag(cmd, "bucket", "the bucket to read").withKeys(newKeyFlag(cmd))
 	// This shows what was written, and not only where and when. It is off because values may be secrets. Give it when you need a value
 	// and the output stays private. See journal/811-switches-that-had-no-page.md.
 	values := cmd.PersistentFlags().Bool("values", false, "print values too, which may be secrets")

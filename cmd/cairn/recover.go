@@ -26,7 +26,7 @@ func recoverCommand() *cobra.Command {
 			"has neither saved its log nor been named. Afterwards the running nodes take over by themselves.",
 		Args: cobra.NoArgs,
 	}
-	location := newBucketFlag(cmd, "bucket", "the cluster's home")
+	location := newBucketFlag(cmd, "bucket", "the cluster's home").withKeys(newKeyFlag(cmd))
 	var options recovery.Options
 	flags := cmd.Flags()
 	// This lets a script recover. It is off because a recovery may lose confirmed writes, so someone should read the plan first. Give
@@ -53,6 +53,9 @@ func recoverCommand() *cobra.Command {
 		}
 		if options.Cluster, err = strconv.ParseUint(cmp.Or(*cluster, "0"), 16, 64); err != nil {
 			return fmt.Errorf("--cluster: %w", err)
+		}
+		if err := a.CheckKeys(cmd.Context()); err != nil {
+			return err
 		}
 		if err := refuseCopy(cmd.Context(), a); err != nil {
 			return err

@@ -76,6 +76,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.Protocol.Zone, "zone", "", "this node's availability zone; no zone gets a quorum of the voters, where the nodes allow it")
 	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: "+stores.Forms+" (default: a single node, with its bucket in --data-dir)")
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache (default with no --bucket: "+node.FirstRunName+".cairn)")
+	flags.Var((*keyPath)(&cfg.EncryptionKeyFile), keyFlagName, keyFlagUsage+"; reloaded when it changes")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
 	// snapshot of a cluster that is down. The gain was not measured. See journal/bug-X9-a-read-only-node-is-asked-for-the-present.md.

@@ -24,7 +24,7 @@ func undoCommand() *cobra.Command {
 		Example: `  cairn undo /registry/configmaps/shop/ --time "10m ago" --bucket s3://my-bucket/prod`,
 		Args:    cobra.ExactArgs(1),
 	}
-	source := newBucketFlag(cmd, "bucket", "the cluster's bucket, or a backup of it")
+	source := newBucketFlag(cmd, "bucket", "the cluster's bucket, or a backup of it").withKeys(newKeyFlag(cmd))
 	moment := momentFlags(cmd, "put the keys back as they were")
 	cmd.MarkFlagsOneRequired("revision", "time")
 	var cluster clientFlags

@@ -22,7 +22,7 @@ func verifyCommand() *cobra.Command {
 			"and is safe beside a running cluster. It needs memory for the live data.",
 		Args: cobra.NoArgs,
 	}
-	source := newBucketFlag(cmd, "bucket", "the bucket or backup to check")
+	source := newBucketFlag(cmd, "bucket", "the bucket or backup to check").withKeys(newKeyFlag(cmd))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, copied, err := source.openEither(cmd)
 		if err != nil {

@@ -108,6 +108,18 @@ func TestTheCloudsIdentityAndTheMonitoringAreRendered(t *testing.T) {
 	require.Equal(t, find[*appsv1.StatefulSet](objects).Spec.Template.Spec.Volumes[0].Secret.SecretName, specs["Certificate"]["secretName"])
 }
 
+func TestTheNodesAndTheFirstInstallGetTheEncryptionKey(t *testing.T) {
+	for _, tls := range []string{"tls.insecure=true", "tls.secretName=mine"} {
+		objects := render(t, chart, "--set=bucket=s3://b/p,encryption.secretName=hidden,"+tls)
+		for _, pod := range []corev1.PodSpec{find[*appsv1.StatefulSet](objects).Spec.Template.Spec, find[*batchv1.Job](objects).Spec.Template.Spec} {
+			c := pod.Containers[0]
+			mount, volume := c.VolumeMounts[len(c.VolumeMounts)-1], pod.Volumes[len(pod.Volumes)-1]
+			require.Contains(t, c.Args, "--encryption-key-file="+mount.MountPath+"/keys")
+			require.Equal(t, mount.Name+" hidden", volume.Name+" "+volume.Secret.SecretName)
+		}
+	}
+}
+
 func TestOnlyTheFirstInstallMakesACluster(t *testing.T) {
 	for _, arg := range []string{"--is-upgrade", "--set=init=false"} {
 		require.Nil(t, find[*batchv1.Job](render(t, chart, append(slices.Clone(least), arg)...)), arg)

@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // These are the questions that nodes ask each other about their copies of the data. They pass by the
@@ -19,6 +18,7 @@ const (
 	askValues byte = 1 + iota
 	askChunk
 	askStays
+	askKeys
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -65,7 +65,7 @@ func (c *calls) findChunk(ctx context.Context, chunk head.Chunk) []byte {
 	}
 	described, _ := json.Marshal(chunk) // as in the head, where it cannot fail either
 	for _, name := range c.Names() {
-		if data, err := c.transport.Call(ctx, name, append([]byte{askChunk}, described...)); err == nil && archive.IsChunk(chunk, data) {
+		if data, err := c.transport.Call(ctx, name, append([]byte{askChunk}, described...)); err == nil && c.archive.IsChunk(chunk, data) {
 			return data
 		}
 	}
@@ -153,6 +153,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		if json.Unmarshal(question[1:], &chunk) == nil {
 			answer = c.localChunk(chunk)
 		}
+	case askKeys:
+		answer = (*member)(c).keyReport().encode()
 	case askStays:
 		if at := entry.ReadPosition(&r); r.Finish() == nil {
 			answer = []byte{byte(c.ownHolding(ctx, at))}

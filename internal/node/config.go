@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/process/fastclose"
@@ -33,6 +34,9 @@ type Config struct {
 	DataDir string
 	// ReadOnly serves what the bucket alone holds, and joins no cluster.
 	ReadOnly bool
+	// EncryptionKeyFile is empty unless the cluster is encrypted.
+	EncryptionKeyFile string
+	keys              *crypt.Ring
 
 	ClientListen    string
 	ClientAdvertise string // a URL; by default made from ClientListen

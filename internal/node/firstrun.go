@@ -77,7 +77,7 @@ func (c *Config) useOwnBucket() (err error) {
 
 // makeCluster is `cairn init` for a node's own bucket. The data directory is locked, and belongs to no cluster.
 func (p *deps) makeCluster(ctx context.Context) error {
-	if _, _, err := Init(ctx, p.Bucket, p.logger); err != nil {
+	if _, _, err := Init(ctx, p.Bucket, p.keys, p.logger); err != nil {
 		return err
 	}
 	p.logger.Info("made a new cluster of one node, since no --bucket was given", "bucket", p.Bucket)

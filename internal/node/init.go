@@ -7,13 +7,14 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/stores"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 )
 
 // Init returns the cluster in a bucket, which it makes unless there is one, or the remains of one.
-func Init(ctx context.Context, url string, logger *slog.Logger) (cluster uint64, made bool, err error) {
+func Init(ctx context.Context, url string, keys *crypt.Ring, logger *slog.Logger) (cluster uint64, made bool, err error) {
 	ctx, cancel := context.WithCancel(ctx) // which ends the renewal of credentials
 	defer cancel()
 	b, err := stores.Open(bucket.WithLogger(ctx, logger), url)
@@ -22,6 +23,6 @@ func Init(ctx context.Context, url string, logger *slog.Logger) (cluster uint64,
 	}
 	defaults := protocol.DefaultConfig()
 	first := defaults.Bootstrap(randomID(), time.Now().UnixMilli())
-	cluster, err = bootstrap.Init(ctx, archive.New(b, archive.Options{URL: url, Open: stores.Open, Logger: logger}), first)
+	cluster, err = bootstrap.Init(ctx, archive.New(b, archive.Options{URL: url, Keys: keys, Open: stores.Open, Logger: logger}), first)
 	return cluster, cluster == first.Cluster, err
 }

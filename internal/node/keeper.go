@@ -41,6 +41,8 @@ func (m *member) updateMaintainer() {
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
 	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
 	m.tasks.Go(func() { m.keepToBlocks(ctx) })
+	rotator := &holder{m, epoch, m.head.Load()}
+	m.tasks.Go(func() { rotator.rotateKeys(ctx) })
 	m.tasks.Go(func() {
 		defer k.Close()
 		every(ctx, keeperInterval, func() {

@@ -140,9 +140,13 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 		return "", err
 	}
 	defer os.Remove(file.Name())
+	out, err := m.keys.Writer(file)
+	if err != nil {
+		return "", errors.Join(err, file.Close())
+	}
 	// The file is for `cairn import`, which jumps by itself, so a bucket in trouble is not asked for revisions.
 	err = etcdsnap.Write(ctx, state, func() int64 { return state.Revision() + entry.JumpMin }, m.history.Loader(ctx), func(piece []byte, _ int64) error {
-		_, err := file.Write(piece)
+		_, err := out.Write(piece)
 		return err
 	})
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
@@ -156,7 +160,7 @@ const scratchTimeout = 20 * time.Second
 
 // scratch returns where such a snapshot waits to be sent.
 func (p *deps) scratch() *etcdsnap.Scratch {
-	s := &etcdsnap.Scratch{Dir: p.DataDir, SpareBytes: p.diskSpareBytes, Disk: wait.Disk{Timeout: scratchTimeout}}
+	s := &etcdsnap.Scratch{Dir: p.DataDir, Key: p.keys.NewKey(), SpareBytes: p.diskSpareBytes, Disk: wait.Disk{Timeout: scratchTimeout}}
 	if p.DataDir == "" {
 		s.Dir, s.SpareBytes = os.TempDir(), func() (int64, error) { return wal.OS.FreeBytes(os.TempDir()) }
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
@@ -19,6 +20,8 @@ const shelfTimeout = 30 * time.Second
 type shelvedFile struct {
 	env      *env
 	file     *os.File
+	key      *crypt.Key
+	lengths  []int // of the pieces in the file
 	bytes    int
 	checksum uint64
 }
@@ -27,7 +30,7 @@ func (e *env) Shelve(pieces [][]byte) replica.Shelved {
 	if e.DataDir == "" {
 		return nil
 	}
-	f := &shelvedFile{env: e}
+	f := &shelvedFile{env: e, key: e.keys.NewKey()}
 	if !f.try(func() error { return f.write(pieces) }) {
 		return nil
 	}
@@ -36,7 +39,8 @@ func (e *env) Shelve(pieces [][]byte) replica.Shelved {
 
 func (f *shelvedFile) write(pieces [][]byte) (err error) {
 	for _, piece := range pieces {
-		f.bytes += len(piece)
+		n := len(piece) + f.key.Overhead()
+		f.bytes, f.lengths = f.bytes+n, append(f.lengths, n)
 	}
 	if spare, err := f.env.diskSpareBytes(); err != nil || spare-diskReserveBytes < int64(f.bytes) {
 		return errors.Join(errors.New("it has no room"), err)
@@ -46,7 +50,7 @@ func (f *shelvedFile) write(pieces [][]byte) (err error) {
 	}
 	sum := xxhash.New()
 	for err = os.Remove(f.file.Name()); err == nil && len(pieces) > 0; pieces = pieces[1:] {
-		_, err = io.MultiWriter(f.file, sum).Write(pieces[0])
+		_, err = io.MultiWriter(f.file, sum).Write(f.key.Encrypted(pieces[0], nil))
 	}
 	if f.checksum = sum.Sum64(); err != nil {
 		f.Drop()
@@ -66,7 +70,15 @@ func (f *shelvedFile) Take() []byte {
 	}) {
 		return nil
 	}
-	return data
+	joined := data[:0]
+	for _, n := range f.lengths {
+		piece, err := f.key.Decrypt(data[:n], nil)
+		if err != nil {
+			return nil
+		}
+		joined, data = append(joined, piece...), data[n:]
+	}
+	return joined
 }
 
 // Drop does not wait, since freeing a large file takes longer than a step may.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
@@ -25,15 +26,19 @@ import (
 type quiet struct {
 	*trial
 	values map[string]string
+	env    []string
 }
 
 // forgetful nodes keep only their newest entry in memory, and so cannot put a chunk back.
 var forgetful = []string{"--recent-bytes", "1000"}
 
-func beginQuiet(t *testing.T, flags ...string) quiet {
+func beginQuiet(t *testing.T, flags ...string) quiet { return beginQuietWith(t, nil, flags...) }
+
+// beginQuietWith gives variables to the nodes and the tools.
+func beginQuietWith(t *testing.T, env []string, flags ...string) quiet {
 	parallel(t)
-	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: append([]string{"--snapshot-bytes", "1GiB", "--leader-timeout", "5s"}, flags...)})
-	q := quiet{&trial{T: t, cluster: c}, map[string]string{}}
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Env: env, Flags: append([]string{"--snapshot-bytes", "1GiB", "--leader-timeout", "5s"}, flags...)})
+	q := quiet{&trial{T: t, cluster: c}, map[string]string{}, env}
 	q.awaitAllVote()
 	return q
 }
@@ -117,6 +122,7 @@ func (q quiet) requireAllInBucket() {
 func (q quiet) cairn(ctx context.Context, args ...string) error {
 	command := exec.CommandContext(ctx, q.cluster.Nodes()[0].Binary, args...)
 	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=tool", "AWS_SECRET_ACCESS_KEY=none", "AWS_EC2_METADATA_DISABLED=true")
+	command.Env = append(command.Env, q.env...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
@@ -216,6 +222,16 @@ func TestNodesThatCannotRepairTheBucketSaySoAndSaveTheirKeys(t *testing.T) {
 	q.requireSavedAtStop()
 }
 
+func TestWhatEncryptedNodesSaveIsEncryptedAndCanBeImported(t *testing.T) {
+	q := beginQuietWith(t, []string{"CAIRN_ENCRYPTION_KEY_FILE=" + crypttest.File(t, "a")}, forgetful...)
+	q.put(8000, "a", "b", "c")
+	q.setBucket(func(s *emulator.Settings) { s.LatePutRate, s.LatePutDelay = 1, emulator.Exactly(time.Hour) })
+	q.expire()
+	if strings.Contains(string(q.requireSavedAtStop()), q.values["a"][100:132]) {
+		t.Error("the file shows a value")
+	}
+}
+
 func TestNodesSaveTheirKeysIfTheHeadHasGoneWithTheData(t *testing.T) {
 	q := beginQuiet(t, forgetful...)
 	q.put(8000, "a", "b", "c")
@@ -230,8 +246,8 @@ func TestNodesSaveTheirKeysIfTheHeadHasGoneWithTheData(t *testing.T) {
 	q.requireSavedAtStop()
 }
 
-// requireSavedAtStop stops the nodes, and makes a new cluster of what one has saved.
-func (q quiet) requireSavedAtStop() {
+// requireSavedAtStop stops the nodes, and makes a new cluster of what one has saved, which it returns.
+func (q quiet) requireSavedAtStop() (contents []byte) {
 	if unclean := q.stopAll(); unclean != 3 {
 		q.Errorf("only %d nodes failed", unclean)
 	}
@@ -244,6 +260,8 @@ func (q quiet) requireSavedAtStop() {
 	if saved == "" {
 		q.Fatal("no node has saved its keys, and said where")
 	}
+	contents, err := os.ReadFile(saved)
+	q.must(err)
 	q.setBucket(func(*emulator.Settings) {})
 	anew := strings.Replace(q.cluster.BucketURL(), "/"+cluster.Prefix, "/anew", 1)
 	q.must(q.cairn(q.patience(), "import", saved, "--bucket", anew))
@@ -251,6 +269,7 @@ func (q quiet) requireSavedAtStop() {
 		n.Flags = append(n.Flags, "--bucket", anew)
 	}
 	q.requireAllInBucket()
+	return contents
 }
 
 func TestNoNodeIsReadyWhileTheBucketLacksWhatNoSnapshotCanReplace(t *testing.T) {

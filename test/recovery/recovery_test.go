@@ -29,6 +29,7 @@ type scene struct {
 	*cluster.Cluster
 	t                       *testing.T
 	ctx                     context.Context
+	env                     []string // of the nodes and the commands
 	leader, other, survivor *cluster.Node
 }
 
@@ -52,7 +53,7 @@ func start(t *testing.T, flags ...string) *scene {
 
 // begin starts the cluster, and only then the test's deadline: the first to get here builds the binary.
 func (s *scene) begin(config cluster.Config) {
-	s.Cluster = clustertest.Start(s.t, config)
+	s.Cluster, s.env = clustertest.Start(s.t, config), config.Env
 	s.ctx = clustertest.Context(s.t)
 }
 
@@ -74,7 +75,7 @@ func (s *scene) command(ctx context.Context, args ...string) *exec.Cmd {
 	binary, err := cluster.Build()
 	s.must(err)
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Env = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}
+	cmd.Env = append([]string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}, s.env...)
 	return cmd
 }
 

@@ -162,7 +162,7 @@ func TestADiskThatLacksSpilledEntriesVouchesForNothing(t *testing.T) {
 			for _, file := range deleted {
 				_ = disk.Remove(file)
 			}
-			spill := archive.NewSpill(disk, dataDir)
+			spill := archive.NewSpill(disk, dataDir, nil)
 			_, local, err := wal.Open(disk, dataDir, wal.Options{Node: n.name, Incarnation: 1, SegmentBytes: segmentBytes, Check: spill.Load})
 			w.expect(err == nil, "the log opens")
 			start := protocol.Start{Base: local.Base, Entries: local.Entries, Spilled: spill.Chunks()}

@@ -13,6 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
@@ -34,6 +35,7 @@ type fixture struct {
 	nodes        int
 	crashed      bool // all nodes were killed, with confirmed writes that no chunk had
 	imported     bool // it began with an import, so its revision has jumped
+	encrypted    bool
 	saved        bool // all that is kept is the file from `etcdctl snapshot save`
 }
 
@@ -45,6 +47,7 @@ var fixtures = []fixture{
 	{name: "format-10-crashed", commit: v020, nodes: 3, crashed: true},
 	{name: "format-10-crashed-alone", commit: v020, nodes: 1, crashed: true},
 	{name: "format-10-imported", commit: v020, nodes: 3, crashed: true, imported: true},
+	{name: "format-11-encrypted", commit: "HEAD", nodes: 3, crashed: true, encrypted: true}, // as of the commit that added it
 }
 
 const (
@@ -53,6 +56,15 @@ const (
 )
 
 func (f fixture) path() string { return filepath.Join("testdata", f.name+".tar.gz") }
+
+// key returns what gives its key, if it has one, to nodes and to tools.
+func (f fixture) key(t *testing.T) (env, flags []string) {
+	if !f.encrypted {
+		return nil, nil
+	}
+	file := crypttest.File(t, "fixture")
+	return []string{"CAIRN_ENCRYPTION_KEY_FILE=" + file}, []string{"--encryption-key-file", file}
+}
 
 func run(t *testing.T, command string, args ...string) {
 	t.Helper()
@@ -88,7 +100,8 @@ func (f fixture) record(t *testing.T) {
 	binary, err := cluster.BuildCommit(f.commit)
 	must(t, err)
 	dir := t.TempDir()
-	c := clustertest.Start(t, cluster.Config{Binary: binary, Dir: dir, Replicas: f.nodes, EmulatorFlags: quickBucket})
+	env, _ := f.key(t)
+	c := clustertest.Start(t, cluster.Config{Binary: binary, Dir: dir, Env: env, Replicas: f.nodes, EmulatorFlags: quickBucket})
 	if f.imported {
 		source, _ := fixture{name: "format-10"}.unpack(t)
 		run(t, binary, "import", filepath.Join(source, snapshotFile), "--bucket", c.BucketURL())
@@ -109,7 +122,11 @@ func (f fixture) record(t *testing.T) {
 	held.Compacted = write(t, root, 0, 100)
 	_, err = root.Compact(ctx, held.Compacted)
 	must(t, err)
-	held.Revision = write(t, root, 100, 600)
+	end := 600
+	if f.encrypted { // which gzip cannot make smaller
+		end = 150
+	}
+	held.Revision = write(t, root, 100, end)
 	if !f.saved {
 		_, err = c.AwaitHead(ctx, "a snapshot, and every vote", func(h head.Head) bool {
 			return len(h.Snapshots) > 0 && (f.nodes == 1 || len(h.Voters) == f.nodes)

@@ -35,7 +35,8 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 			clustertest.SkipIfShort(t)
 			t.Parallel()
 			dir, want := f.unpack(t)
-			c := clustertest.Start(t, cluster.Config{Dir: dir, Replicas: f.nodes, EmulatorFlags: quickBucket})
+			env, flags := f.key(t)
+			c := clustertest.Start(t, cluster.Config{Dir: dir, Env: env, Replicas: f.nodes, EmulatorFlags: quickBucket})
 			old, err := c.Head(clustertest.Context(t))
 			must(t, err)
 			if f.crashed && f.nodes > 1 && int64(old.Tip.Revision) >= want.Revision {
@@ -46,7 +47,7 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 				requireSame(t, "the present", readPresent(t, c), want.Present)
 				requireSame(t, "the history", readHistory(t, c, want.Compacted, want.Revision), want.History)
 			}
-			cairn(t, c, "verify")
+			cairn(t, c, append([]string{"verify"}, flags...)...)
 			addNodes(t, c)
 			requireWhole()
 			put, err := signIn(t, c, "root").Put(clustertest.Context(t), "new", "")
@@ -60,7 +61,7 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 				must(t, n.Stop(clustertest.Context(t)))
 				must(t, n.WipeDisk())
 			}
-			cairn(t, c, "verify")
+			cairn(t, c, append([]string{"verify"}, flags...)...)
 			for _, n := range c.Nodes() {
 				must(t, n.Start())
 			}

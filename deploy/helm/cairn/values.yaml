@@ -35,6 +35,10 @@ tls:
   # Whether clients need a certificate from ca.crt. Without one they need a password: see docs/operate/security.md.
   clientCertificates: true
 
+encryption:
+  # A secret whose item `keys` is the key file: see docs/operate/encryption.md. Give it from the first install. Edit the secret to change the key.
+  secretName: ""
+
 zones:
   # DoNotSchedule leaves a pod waiting rather than let one zone have more than its share.
   whenUnsatisfiable: ScheduleAnyway

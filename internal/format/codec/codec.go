@@ -123,3 +123,6 @@ func (r *Reader) Take(n int) []byte {
 	r.rest = r.rest[n:]
 	return b
 }
+
+// Encrypted is added to the version of a format whose contents are encrypted, so that a build without encryption refuses it.
+const Encrypted = 128

@@ -17,7 +17,8 @@ import (
 //	length    4 bytes, of the summary
 //	parent    8 bytes, the checksum of the entry before
 //	uvarints  epoch, index, revision, wall, clock
-//	byte      1 if the revision is a jump
+//	byte      1 if the revision is a jump, plus 2 if there is a salt
+//	salt      8 random bytes, or none
 //	uvarint   number of changes, and for each:
 //	            key       behind its length
 //	            value     its length, and then its bytes or, if it is large, their xxhash64
@@ -44,15 +45,15 @@ func uvarintBytes(numbers ...int64) (n int) {
 // Next makes the entry that follows after. It copies what it needs of body, and
 // sets the changes' ModRevision itself.
 func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
-	return (*Stock)(nil).Next(after, epoch, stamp, &body)
+	return (*Stock)(nil).Next(after, epoch, stamp, &body, nil)
 }
 
 // Next is the function Next, with memory from s.
-func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body) *Entry {
-	revision := after.Revision
+func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt Salt) *Entry {
+	revision, flags := after.Revision, byte(0)
 	switch {
 	case body.JumpTo != 0:
-		revision = body.JumpTo
+		revision, flags = body.JumpTo, jumps
 	case len(body.Changes) > 0:
 		revision++
 	}
@@ -65,6 +66,9 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body) *Entr
 			size += checksumBytes
 		}
 	}
+	if salt != nil {
+		size, flags = size+saltBytes, flags|salted
+	}
 
 	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
 	e, b := s.entry(size)
@@ -75,7 +79,9 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body) *Entr
 	for _, v := range header {
 		b = binary.AppendUvarint(b, uint64(v))
 	}
-	b = codec.AppendBool(b, body.JumpTo != 0)
+	if b = append(b, flags); salt != nil {
+		b = binary.LittleEndian.AppendUint64(b, salt())
+	}
 	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
 	for i := range body.Changes {
 		kv, own := &body.Changes[i], &e.Changes[i]
@@ -196,8 +202,15 @@ func (e *Entry) parseSummary(b []byte) error {
 	e.Revision = int64(r.Uvarint())
 	e.Wall = int64(r.Uvarint())
 	e.Clock = int64(r.Uvarint())
-	if r.Bool() {
+	flags := r.Byte()
+	if flags > jumps|salted {
+		r.Fail("unknown flags")
+	}
+	if flags&jumps != 0 {
 		e.JumpTo = e.Revision
+	}
+	if flags&salted != 0 {
+		r.Take(saltBytes)
 	}
 	e.makeChanges(r.Count(), spare)
 	for i := range e.Changes {

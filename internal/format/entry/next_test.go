@@ -19,6 +19,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		return b
 	}
 	stocks := [...]*Stock{nil, new(Stock)}
+	salts := [...]Salt{nil, nil, random.Uint64}
 	var made []*Entry
 	for after := Origin; len(made) < 1000; after = made[len(made)-1].Position {
 		body := Body{Effects: some()}
@@ -28,7 +29,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		if len(body.Changes) == 0 && random.IntN(2) == 0 {
 			body.JumpTo = after.Revision + 1000
 		}
-		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64()}, &body))
+		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64()}, &body, salts[len(made)%3]))
 	}
 	for _, b := range given {
 		clear(b) // no entry may share it

@@ -29,6 +29,8 @@ type Backup struct {
 	Cluster  uint64        `json:"cluster,string"`
 	Lease    time.Duration `json:"lease_ns"`
 	Replicas int           `json:"replicas"`
+	// Encrypted says that each object is under the key that it had in the source when it was copied.
+	Encrypted bool `json:"encrypted,omitempty"`
 }
 
 // EncodeForBackup returns the form in which a backup stores v.

@@ -32,6 +32,8 @@ type Manifest struct {
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
 	Chunks []Chunk `json:"chunks,omitempty"`
+	// Encryption is the keys that the objects may be under, if they are encrypted. New ones are under the first.
+	Encryption []KeyID `json:"encryption,omitempty"`
 }
 
 // A Prelude is the stretch of history that led up to the floor's revision. It is kept below the
@@ -213,6 +215,8 @@ type Amendment struct {
 	Floor entry.Position
 	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
 	Prelude Prelude
+	// Encryption replaces the list.
+	Encryption []KeyID
 }
 
 // Amend returns m with a applied.
@@ -222,6 +226,9 @@ func (m Manifest) Amend(a Amendment) Manifest {
 	}
 	if a.Snapshots != nil {
 		m.Snapshots = a.Snapshots
+	}
+	if a.Encryption != nil {
+		m.Encryption = a.Encryption
 	}
 	if a.Salvage != nil {
 		m.Salvage = *a.Salvage

@@ -62,7 +62,7 @@ func BenchmarkSwap(b *testing.B) {
 					}
 					if role == "leader" {
 						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, *proposals[i], l.now)
-						e = stock.Next(l.Position(), l.epoch, l.now, body)
+						e = stock.Next(l.Position(), l.epoch, l.now, body, nil)
 					}
 					l.State, _ = stock.Apply(l.State, e)
 				}

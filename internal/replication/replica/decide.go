@@ -246,7 +246,7 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 		now := r.stamp()
 		verdict, body := r.deadlines.Decide(r.newest(), r.committed, r.Quota, &r.operands, *p, now)
 		if body != nil {
-			r.ProposeEntry(r.stock.Next(r.newest().Position(), route.Epoch, now, body))
+			r.ProposeEntry(r.stock.Next(r.newest().Position(), route.Epoch, now, body, r.Salt))
 		}
 		needed := r.operands.Needed
 		r.operands.Reset()

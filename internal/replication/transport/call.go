@@ -63,7 +63,7 @@ func (t *Transport) answerCall(ctx context.Context, sock *socket, conn *tls.Conn
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	closeWhenDone(ctx, sock)
-	conn.Write(welcome{incarnation: t.config.Self.Incarnation}.encode())
+	t.writeWithProof(conn, welcome{incarnation: t.config.Self.Incarnation}.encode(), listener)
 	select {
 	case t.answering <- struct{}{}:
 		defer func() { <-t.answering }()

@@ -162,7 +162,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 // the peer's key, so that the two ends can read the bucket at the same time.
 func (t *Transport) greet(ctx context.Context, conn *tls.Conn, name string) (entry.Incarnation, error) {
 	conn.SetDeadline(time.Now().Add(roundTripMax))
-	if _, err := conn.Write(hello{t.config.Cluster, t.config.Self, name}.encode()); err != nil {
+	if err := t.writeWithProof(conn, hello{t.config.Cluster, t.config.Self, name}.encode(), dialler); err != nil {
 		return 0, err
 	}
 	if err := t.keys.verify(ctx, conn, head.Member{Name: name}); err != nil {
@@ -177,6 +177,9 @@ func (t *Transport) greet(ctx context.Context, conn *tls.Conn, name string) (ent
 	}
 	if w.refusal != "" {
 		return 0, fmt.Errorf("turned away: %s", w.refusal)
+	}
+	if err := t.readProof(conn, listener); err != nil {
+		return 0, err
 	}
 	return w.incarnation, conn.SetDeadline(time.Time{})
 }

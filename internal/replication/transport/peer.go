@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
@@ -67,6 +68,8 @@ type Config struct {
 	// Credentials' fingerprint must be the PeerKey of this node's record. Peers
 	// refuse the node until they can read it there.
 	Credentials *Credentials
+	// Keys, if not nil, admit only peers that prove that they have one of them.
+	Keys *crypt.Ring
 	// Lookup reads a node's record from the bucket. It is called, at a bounded
 	// rate, only when a peer shows a key that is not the one last read.
 	Lookup func(ctx context.Context, name string) (head.Node, error)

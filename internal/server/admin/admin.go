@@ -116,6 +116,7 @@ type Server struct {
 
 	awaited      atomic.Value // a string
 	certificates atomic.Pointer[error]
+	keyFile      atomic.Pointer[error]
 	told         atomic.Pointer[told]
 	trouble      atomic.Pointer[Problems]
 	stop         context.CancelFunc

@@ -52,11 +52,12 @@ var (
 	ofLease      = kind{name: "lease", after: time.Second / 2, shared: true}
 	ofBacklog    = kind{name: "backlog", after: time.Second / 2, shared: true}
 	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
-	ofTLS        = kind{name: "certificates", after: 3 * time.Second} // a certificate and its key are not replaced at one instant
+	ofTLS        = kind{name: "certificates", after: 3 * time.Second}   // a certificate and its key are not replaced at one instant
+	ofKeys       = kind{name: "encryption_key", after: 3 * time.Second} // nor is a file written at one instant
 	ofRoom       = kind{name: "backlog_on_disk"}
 	ofLeader     = kind{name: "at_leader"}
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofLeader}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofKeys, ofLeader}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -91,7 +92,7 @@ func (v *nodeState) problems() Problems {
 	case v.stuck: // so the rest is stale
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
-		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem()}
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
 	}
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
@@ -182,6 +183,13 @@ func (v *nodeState) dataProblem() Problem {
 func (v *nodeState) copyProblem() Problem {
 	if v.bucketLacks != nil {
 		return ofCopy.problem(Unsafe, v.bucketLacks.Error())
+	}
+	return Problem{}
+}
+
+func (v *nodeState) keyProblem() Problem {
+	if v.keyFile != nil {
+		return ofKeys.problem(Unsafe, "a restart would fail: "+v.keyFile.Error())
 	}
 	return Problem{}
 }

@@ -52,6 +52,9 @@ func (s *Server) Await(what string) { s.awaited.Store(what) }
 // ObserveCertificates says what is wrong with the files of TLS or, given nil, that nothing is.
 func (s *Server) ObserveCertificates(err error) { s.certificates.Store(&err) }
 
+// ObserveKeyFile is the same for the file of encryption keys.
+func (s *Server) ObserveKeyFile(err error) { s.keyFile.Store(&err) }
+
 // watchTrouble keeps Trouble and the log up to date until ctx ends.
 func (s *Server) watchTrouble(ctx context.Context, logger *slog.Logger) {
 	log := troubleLog{logger: logger, episodes: map[kind]*episode{}}

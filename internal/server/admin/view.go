@@ -34,12 +34,16 @@ type nodeState struct {
 	bucket       Problem
 	bucketLacks  error
 	certificates error
+	keyFile      error
 	told         *told
 }
 
 func (s *Server) currentState() *nodeState {
 	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.told.Load()}
 	v.awaited, _ = s.awaited.Load().(string)
+	if err := s.keyFile.Load(); err != nil {
+		v.keyFile = *err
+	}
 	if err := s.certificates.Load(); err != nil {
 		v.certificates = *err
 	}

@@ -128,6 +128,8 @@ type Cluster struct {
 	Replicas     int         `json:"replicas"`
 	Quorum       int         `json:"quorum"`
 	Settings     Settings    `json:"settings"`
+	// Encryption is the keys that the cluster needs. The first encrypts, and any others are being retired.
+	Encryption []head.KeyID `json:"encryption,omitempty"`
 	// QuorumZone is the zone that holds a quorum, if the voters without a zone are counted
 	// for it. The cluster may not survive its loss. ZoneWarning says so in words.
 	QuorumZone  string `json:"quorum_zone,omitempty"`
@@ -167,7 +169,7 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	c := fromHead(&h)
 	// `cairn recover` leaves a record, and never served clients.
 	records = slices.DeleteFunc(slices.Clone(records), func(r head.Node) bool { return r.Name == head.Visitor })
-	c.Settings = settingsOf(&h, records)
+	c.Settings, c.Encryption = settingsOf(&h, records), h.Encryption
 	for _, r := range given {
 		c.node(r.Name).Report = r
 	}

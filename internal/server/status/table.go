@@ -28,6 +28,11 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
 	fmt.Fprintf(t, "history\t%s\n", c.history())
 	c.Settings.writeRows(t)
+	if keys := c.Encryption; len(keys) == 1 {
+		fmt.Fprintf(t, "encryption\twith key %v, and no other is needed\n", keys[0])
+	} else if len(keys) > 1 {
+		fmt.Fprintf(t, "encryption\tchanging to key %v; still needs %v\n", keys[0], keys[1:])
+	}
 	if c.Quota != nil {
 		fmt.Fprintf(t, "quota\t%s\n", c.Quota)
 	}

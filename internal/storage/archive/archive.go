@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -51,6 +52,10 @@ var (
 type Options struct {
 	// URL names the bucket. Only the cluster's identity depends on it, and without it a new cluster gets that from its first node.
 	URL string
+	// Keys encrypt the objects. A head or an object that they do not go with gives a crypt.Mismatch.
+	Keys *crypt.Ring
+	// WithoutData is for a caller that reads no keys or values, and so may read any head without Keys.
+	WithoutData bool
 	// Parallelism bounds the requests that one call has in flight.
 	Parallelism int
 	// TransferBytes bounds the memory of the downloads that one call has under way.
@@ -106,6 +111,7 @@ type Archive struct {
 	fetching  budget           // for the downloads of history, by all callers together
 	decoding  budget           // for large blocks
 	downloads downloads
+	uploads   uploads
 	damage    damageReports
 
 	sawSealed atomic.Bool // this process has saved or found a sealed log
@@ -135,6 +141,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		tables: newLRU[string, *table](o.tablesBytes()),
 
 		damage:   damageReports{lostChunks: map[string]bool{}},
+		uploads:  uploads{byKey: map[crypt.ID]int{}},
 		packers:  make(freeList[packer], chunkPackers),
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),
@@ -168,6 +175,9 @@ func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 	}
 	if errors.Is(err, codec.ErrCorrupt) {
 		return head.Version{ETag: etag}, fmt.Errorf("%w: %w", head.Damaged, err)
+	}
+	if err == nil && !a.opts.WithoutData {
+		err = a.opts.Keys.Follow(&h)
 	}
 	if err != nil {
 		return head.Version{}, err
@@ -230,10 +240,10 @@ func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []hea
 
 // PutChunk makes one attempt to upload the records that follow after, of which
 // there must be some. Of their large previous values it stores those that are loaded, if
-// the record StoresPrevious. Repeating it never writes other bytes to the same name.
+// the record StoresPrevious. Repeating it never writes other sections to the same name.
 func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
 	p := a.packers.get()
-	return a.putPacked(ctx, &p, p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes))
+	return a.putPacked(ctx, &p, p.packChunk(a.opts.Keys, cluster, epoch, after, records, a.opts.BlockBytes))
 }
 
 // putPacked uploads the chunk that p holds.
@@ -250,8 +260,5 @@ func (a *Archive) putPacked(ctx context.Context, p *packer, footer *table) (head
 }
 
 func (a *Archive) put(ctx context.Context, name string, data []byte) error {
-	if _, err := a.bucket.Put(ctx, name, data, bucket.Condition{}); err != nil {
-		return fmt.Errorf("put %s: %w", name, err)
-	}
-	return nil
+	return a.putObject(ctx, name, data, bucket.Condition{})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -38,7 +39,7 @@ const (
 )
 
 // packChunk builds a chunk's object, and returns its footer, decoded.
-func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
+func (p *packer) packChunk(ring *crypt.Ring, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
 	last := records[len(records)-1]
 	l := layout{Chunk: head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall, Omitted: omitted(records)}}
 	for _, r := range records {
@@ -49,7 +50,7 @@ func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Positi
 		l.Weight += int64(len(r.Bytes()))
 	}
 
-	p.begin(objname.Chunk(l.Chunk), l.Weight)
+	p.begin(ring, objname.Chunk(l.Chunk), l.Weight)
 	var rawBytes, summaryBytes int
 	for i, r := range records {
 		p.block, summaryBytes = appendRecord(p.block, r), summaryBytes+len(r.Summary())
@@ -74,9 +75,8 @@ func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Positi
 	l.KeysWeight = int64(len(keys))
 	p.block = l.append(entry.AppendPosition(p.block, l.After))
 	p.endBlock()
-	keysAt := len(p.object) + sectionHeaderBytes
-	p.object = appendSection(p.object, p.name, keys)
-	packedKeys := bytes.Clone(p.object[keysAt : len(p.object)-sectionChecksumBytes])
+	packedKeys := bytes.Clone(appendCompressed(p.block, keys))
+	p.object = appendPacked(ring, p.object, p.name, packedKeys)
 	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
 	l.Bytes = int64(len(p.object))
 	return &table{chunks: []layout{l}, keys: packedKeys}

@@ -202,7 +202,7 @@ func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (
 		if err != nil {
 			return err
 		}
-		sections, err := splitSections(o.name, offset, data)
+		sections, err := splitSections(a.opts.Keys, o.name, offset, data)
 		if err != nil {
 			return err
 		}

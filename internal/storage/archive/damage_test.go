@@ -36,7 +36,7 @@ func TestDamageIsNamedAndNeverGivesAWrongAnswer(t *testing.T) {
 	for i, name := range names {
 		sound := l.Contents(name)
 		flipped := func(at int) []byte { return slices.Concat(sound[:at], []byte{^sound[at]}, sound[at+1:]) }
-		lastSection := len(sound) - len(AppendSection(nil, name, nil))
+		lastSection := len(sound) - len(AppendSection(nil, nil, name, nil))
 		label, _ := objname.Parse(name)
 		needed := strings.HasPrefix(name, objname.ChunksPrefix) && label.Last > m.Snapshots[len(m.Snapshots)-1].At.Index
 
@@ -620,7 +620,7 @@ func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
 		},
 		"index": func(l *Leader) string {
 			x := &l.Latest.Index
-			data := AppendSection(l.Contents(objname.Index(*x))[:x.Keys], objname.Index(*x), KeysOf(l.Records[x.After.Index+2:x.Last.Index]))
+			data := AppendSection(nil, l.Contents(objname.Index(*x))[:x.Keys], objname.Index(*x), KeysOf(l.Records[x.After.Index+2:x.Last.Index]))
 			x.Bytes = int64(len(data))
 			l.Replace(objname.Index(*x), data)
 			l.PutHead()

@@ -42,7 +42,7 @@ func (a *Archive) download(ctx context.Context, o object, offset, bytes int64, b
 		case int64(len(data)) < bytes:
 			err = fmt.Errorf("%w: truncated", codec.ErrCorrupt)
 		default:
-			sections, err = splitSections(o.name, offset, data)
+			sections, err = splitSections(a.opts.Keys, o.name, offset, data)
 		}
 		if !errors.Is(err, codec.ErrCorrupt) {
 			return data, sections, err
@@ -147,6 +147,6 @@ func (a *Archive) cached(within, want extent) []section {
 	if data == nil {
 		return nil
 	}
-	sections, _ := splitSections(want.name, want.offset, data)
+	sections, _ := splitSections(a.opts.Keys, want.name, want.offset, data)
 	return sections
 }

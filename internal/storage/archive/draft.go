@@ -135,7 +135,7 @@ func (a *Archive) adoptPart(ctx context.Context, p part, ours []byte) (partLayou
 	if err != nil {
 		return partLayout{}, err
 	}
-	sections, _ := splitSections(p.name, 0, ours)
+	sections, _ := splitSections(a.opts.Keys, p.name, 0, ours)
 	l, same := partLayout{firstKey: p.firstKey}, len(sections) == len(theirs)
 	for i, at := 0, int64(0); same && i < len(sections); i++ {
 		if at == p.keysAt {
@@ -148,8 +148,8 @@ func (a *Archive) adoptPart(ctx context.Context, p part, ours []byte) (partLayou
 			got, err := theirs[i].unpack(nil)
 			same = err == nil && bytes.Equal(got, want)
 		}
-		at += int64(len(sections[i]) + sectionFrameBytes)
-		l.bytes += int64(len(theirs[i]) + sectionFrameBytes)
+		at += a.storedBytes(sections[i])
+		l.bytes += a.storedBytes(theirs[i])
 	}
 	if !same {
 		return partLayout{}, a.damaged(p.name, errors.New("it does not hold what its snapshot's outline says"))

@@ -170,7 +170,7 @@ func TestADraftThatCannotBeFinishedIsReplacedAndNeverTakenUpAgain(t *testing.T) 
 		"its progress is wrong":        func(l *Leader, d head.Draft) { l.FlipByte(slices.Max(l.Names(objname.ProgressPrefix(d.Outline))), 7) },
 		"its next part is another's": func(l *Leader, d head.Draft) {
 			name := objname.Part(d.Snapshot(), 3*PartsInFlight)
-			l.Replace(name, AppendSection(nil, name, []byte("x")))
+			l.Replace(name, AppendSection(nil, nil, name, []byte("x")))
 		},
 		"it has no outline":             func(l *Leader, d head.Draft) { l.Latest.Draft = head.Draft{Name: d.Name, Epoch: d.Epoch} },
 		"its parts are too large":       func(l *Leader, _ head.Draft) { l.Latest.Draft.PartBytes++ },

@@ -80,3 +80,11 @@ var MergeKeys = mergeKeys
 var NewestSnapshot = newestSnapshot
 var SectionChecksum = sectionChecksum
 var SplitSections = splitSections
+var IsDescription = isDescription
+
+func (a *Archive) PutOnce(ctx context.Context, name string, data []byte) error {
+	return a.put(ctx, name, data)
+}
+func (a *Archive) ListEncrypted(ctx context.Context, cluster uint64) ([]bucket.Object, error) {
+	return a.listEncrypted(ctx, cluster)
+}

@@ -160,9 +160,9 @@ func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.E
 	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
 	x := head.Index{Cluster: last.Cluster, Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
 	name := objname.Index(x)
-	data := appendSection(nil, name, appendIndexTable(nil, t))
+	data := appendSection(a.opts.Keys, nil, name, appendIndexTable(nil, t))
 	x.Keys = int64(len(data))
-	data = appendSection(data, name, keys)
+	data = appendSection(a.opts.Keys, data, name, keys)
 	x.Bytes, x.KeysWeight = int64(len(data)), int64(len(keys))
 	if err := a.putWithRetries(ctx, name, data); err != nil {
 		return head.Index{}, err

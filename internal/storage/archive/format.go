@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -38,10 +39,12 @@ func (a *Archive) CheckFormat(ctx context.Context, cluster uint64, marks ...head
 		if o.Kind == objname.ChunksPrefix {
 			data = data[:max(len(data)-trailerBytes, 0)]
 		}
-		switch _, err := splitSections(o.Name, 0, data); {
+		switch _, err := splitSections(a.opts.Keys, o.Name, 0, data); {
+		case errors.As(err, new(crypt.Mismatch)):
+			return err
 		case errors.Is(err, codec.ErrUnknownVersion):
 			return otherBuild(o.Name, err)
-		case err == nil && data[0] == formatVersion:
+		case err == nil && data[0] != earlierVersion:
 			return nil
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // upload. It does no I/O.
 func (a *Archive) InlineChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
 	var p packer
-	c := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes).chunks[0].Chunk
+	c := p.packChunk(a.opts.Keys, cluster, epoch, after, records, a.opts.BlockBytes).chunks[0].Chunk
 	c.Inline = head.Inline(p.object)
 	return c
 }

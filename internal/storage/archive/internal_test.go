@@ -18,10 +18,10 @@ import (
 )
 
 func FuzzSections(f *testing.F) {
-	sound := appendSection(appendSection(nil, "name", []byte("first")), "name", nil)
+	sound := appendSection(nil, appendSection(nil, nil, "name", []byte("first")), "name", nil)
 	f.Add(sound)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := splitSections("name", 0, data); err == nil && !bytes.HasPrefix(sound, data) {
+		if _, err := splitSections(nil, "name", 0, data); err == nil && !bytes.HasPrefix(sound, data) {
 			t.Fatal("forged a section")
 		}
 	})
@@ -31,7 +31,7 @@ func FuzzPart(f *testing.F) {
 	f.Add(entry.AppendVersion(codec.AppendBytes(nil, "key"), &entry.KeyValue{Value: entry.ValueOf([]byte("value")), Version: 1}))
 	f.Add(appendNumbers(codec.AppendBytes(nil, "key"), 1, 2, 3))
 	f.Fuzz(func(_ *testing.T, raw []byte) {
-		s := must(splitSections("", 0, appendSection(nil, "", raw)))[0]
+		s := must(splitSections(nil, "", 0, appendSection(nil, nil, "", raw)))[0]
 		_, _ = decodeKeys([]section{s})
 		_, _ = decodeValueBlocks(s)
 		_, _ = decodePartLayouts([]section{s, s}, 1)
@@ -45,9 +45,9 @@ func FeedTables(f *testing.F, a *Archive, index head.Index, records []entry.Reco
 	f.Add(appendIndexTable(nil, t), keys)
 	footer := t.chunks[0].append(entry.AppendPosition(nil, t.chunks[0].After))
 	f.Add(footer, keys)
-	f.Add(footer, []byte(must(splitSections("", 0, appendSection(nil, "", keys)))[0]))
+	f.Add(footer, []byte(must(splitSections(nil, "", 0, appendSection(nil, nil, "", keys)))[0]))
 	f.Fuzz(func(t *testing.T, raw, keys []byte) {
-		sections := must(splitSections("", 0, appendSection(appendSection(nil, "", raw), "", keys)))
+		sections := must(splitSections(nil, "", 0, appendSection(nil, appendSection(nil, nil, "", raw), "", keys)))
 		if footer, err := decodeFooter(sections, 0); err == nil {
 			list := keyList(must(footer.keys.unpack(nil)))
 			if !bytes.Equal(list, keys) {
@@ -74,7 +74,7 @@ func TestASectionOfAnySizeReadsBack(t *testing.T) {
 		for len(raw) < size {
 			raw = fmt.Append(raw, len(raw)/100)
 		}
-		sections := must(splitSections("name", 0, appendSection(nil, "name", raw[:size])))
+		sections := must(splitSections(nil, "name", 0, appendSection(nil, nil, "name", raw[:size])))
 		if !bytes.Equal(must(sections[0].unpack(nil)), raw[:size]) {
 			t.Errorf("%d bytes came back changed", size)
 		}
@@ -85,15 +85,15 @@ func FuzzSavedLog(f *testing.F) {
 	e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{})
 	f.Add(codec.AppendBytes(nil, e.Bytes()))
 	f.Fuzz(func(_ *testing.T, raw []byte) {
-		_, _ = decodeSavedLog(head.SavedLog{Base: entry.Origin, Last: e.Position}, must(splitSections("name", 0, appendSection(nil, "name", raw))))
+		_, _ = decodeSavedLog(head.SavedLog{Base: entry.Origin, Last: e.Position}, must(splitSections(nil, "name", 0, appendSection(nil, nil, "name", raw))))
 	})
 }
 
 // repack returns a part as a build with another compressor would make it.
 func repack(name string, part []byte, l partLayout) (object []byte) {
 	var table []byte
-	blocks := must(decodeValueBlocks(must(splitSections(name, l.tableAt, part[l.tableAt:l.keysAt]))[0]))
-	for i, s := range must(splitSections(name, 0, part)) {
+	blocks := must(decodeValueBlocks(must(splitSections(nil, name, l.tableAt, part[l.tableAt:l.keysAt]))[0]))
+	for i, s := range must(splitSections(nil, name, 0, part)) {
 		raw, start := must(s.unpack(nil)), len(object)
 		if i == len(blocks) {
 			raw = table
@@ -102,7 +102,7 @@ func repack(name string, part []byte, l partLayout) (object []byte) {
 		for piece := range slices.Chunk(raw, 3) {
 			pieces = append(pieces, s2.Encode(nil, piece))
 		}
-		if object = appendPacked(object, name, must(s2.ConcatBlocks(nil, pieces...))); i < len(blocks) {
+		if object = appendPacked(nil, object, name, must(s2.ConcatBlocks(nil, pieces...))); i < len(blocks) {
 			table = appendNumbers(codec.AppendBytes(table, blocks[i].firstKey), int64(len(object)-start))
 		}
 	}

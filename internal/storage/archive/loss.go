@@ -287,7 +287,7 @@ func (a *Archive) readUnnamed(ctx context.Context, name string) ([]section, erro
 	if err != nil {
 		return nil, err
 	}
-	return splitSections(name, 0, data)
+	return splitSections(a.opts.Keys, name, 0, data)
 }
 
 func (a *Archive) getWithRetries(ctx context.Context, name string) (data []byte, err error) {

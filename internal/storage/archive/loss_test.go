@@ -109,8 +109,8 @@ func TestARebuildPassesOverASnapshotThatLacksItsLastPartAndItsCountOfParts(t *te
 	newest := l.Latest.Snapshots[len(l.Latest.Snapshots)-1]
 	l.Replace(objname.Part(newest, newest.Parts-1), nil)
 	name := objname.Meta(newest)
-	sections := Must(SplitSections(name, 0, l.Contents(name)))
-	l.Replace(name, AppendSection(nil, name, Must(sections[0].Unpack(nil))))
+	sections := Must(SplitSections(nil, name, 0, l.Contents(name)))
+	l.Replace(name, AppendSection(nil, nil, name, Must(sections[0].Unpack(nil))))
 	l.Replace(objname.Head, nil)
 	l.WantRebuilt(head.Missing, l.Latest.Tip.Index)
 }

@@ -13,7 +13,7 @@ import (
 
 // A snapshot past a damaged chunk saves the present state, but not that chunk's history. If a node still
 // has its entries in memory, or the object in its disk cache, the leader also puts the object back. It has the
-// same bytes as before, so a put that lands late does no harm, and neither head nor index has to change.
+// same sections as before, so a put that lands late does no harm, and neither head nor index has to change.
 
 // lostChunksMax bounds the names that wait for RewriteChunks. It is two hours of chunks.
 const lostChunksMax = 8192
@@ -21,7 +21,7 @@ const lostChunksMax = 8192
 // CachedChunk returns c's object if the disk cache has it, and otherwise nil.
 func (a *Archive) CachedChunk(c head.Chunk) []byte {
 	e := extent{objname.Chunk(c), 0, c.Bytes - trailerBytes}
-	if data := binary.LittleEndian.AppendUint64(a.cache.read(e, e), uint64(c.Footer)); IsChunk(c, data) {
+	if data := binary.LittleEndian.AppendUint64(a.cache.read(e, e), uint64(c.Footer)); a.IsChunk(c, data) {
 		return data
 	}
 	return nil
@@ -31,19 +31,19 @@ func (a *Archive) CachedChunk(c head.Chunk) []byte {
 // they have other previous values loaded than c's writer had.
 func (a *Archive) RepackChunk(c head.Chunk, records []entry.Record) []byte {
 	var p packer
-	if p.packChunk(c.Cluster, c.Epoch, c.After, records, a.opts.BlockBytes).chunks[0].Chunk != c {
+	if p.packChunk(a.opts.Keys, c.Cluster, c.Epoch, c.After, records, a.opts.BlockBytes).chunks[0].Chunk != c {
 		return nil
 	}
 	return p.object
 }
 
 // IsChunk reports whether data is c's object, whole and sound.
-func IsChunk(c head.Chunk, data []byte) bool {
+func (a *Archive) IsChunk(c head.Chunk, data []byte) bool {
 	end := len(data) - trailerBytes
 	if int64(len(data)) != c.Bytes || end < 0 || binary.LittleEndian.Uint64(data[end:]) != uint64(c.Footer) {
 		return false
 	}
-	sections, err := splitSections(objname.Chunk(c), 0, data[:end])
+	sections, err := splitSections(a.opts.Keys, objname.Chunk(c), 0, data[:end])
 	if err == nil {
 		_, err = source{chunk: c}.decodeTable(sections[max(0, len(sections)-footerSections):])
 	}
@@ -69,7 +69,7 @@ func (a *Archive) RewriteChunks(ctx context.Context, m head.Manifest, find func(
 		if !lost[name] || c.Inline != "" {
 			continue
 		}
-		if data := find(ctx, c); IsChunk(c, data) {
+		if data := find(ctx, c); a.IsChunk(c, data) {
 			if err := a.putWithRetries(ctx, name, data); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -48,7 +49,7 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 		return err
 	}
 	var p packer
-	p.begin(name+savedEntries, 0)
+	p.begin(a.opts.Keys, name+savedEntries, 0)
 	for _, e := range entries {
 		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= a.opts.BlockBytes {
 			p.endBlock()
@@ -88,6 +89,9 @@ func (a *Archive) ReadSavedLog(ctx context.Context, l head.SavedLog) (entries []
 	sections, err := a.readUnnamed(ctx, SavedLogName(l)+savedEntries)
 	if err == nil {
 		entries, err = decodeSavedLog(l, sections)
+	}
+	if errors.As(err, new(crypt.Mismatch)) {
+		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the log that %s saved: %w; move %s out of the prefix", l.Node, err, SavedLogName(l))

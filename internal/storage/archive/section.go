@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -18,7 +19,7 @@ import (
 //
 //	byte      format version
 //	4 bytes   length of the payload
-//	payload   one s2 block
+//	payload   one s2 block, which may be encrypted
 //	8 bytes   xxhash64 of the object's name, the section's offset (8 bytes),
 //	          and all of the above
 //
@@ -29,6 +30,8 @@ const (
 	formatVersion = head.Format
 	// earlierVersion is what all formats through 10 wrote there. The sections are the same.
 	earlierVersion = 4
+	// encryptedVersion has a crypt.Ring's piece as its payload. The checksum is outside that, so a wrong key is never taken for damage.
+	encryptedVersion = formatVersion + codec.Encrypted
 
 	sectionHeaderBytes   = 5
 	sectionChecksumBytes = 8
@@ -39,18 +42,28 @@ const (
 	pieceBytes = defaultBlockBytes
 )
 
-// A section is the payload of one whose checksum has passed.
+// A section is the payload of one whose checksum has passed, decrypted.
 type section []byte
 
+// storedBytes returns how much of its object s took.
+func (a *Archive) storedBytes(s section) int64 {
+	return int64(len(s) + sectionFrameBytes + a.opts.Keys.Overhead())
+}
+
 // appendSection appends raw as a section to the object that is being built.
+func appendSection(keys *crypt.Ring, object []byte, name string, raw []byte) []byte {
+	return endSection(keys, appendCompressed(beginSection(keys, object), raw), name, len(object))
+}
+
+// appendCompressed appends raw as one s2 block.
 // Nothing can interrupt the encoder, and a collection that starts meanwhile stops
 // the world until it is done. So a long section is compressed in pieces.
-func appendSection(object []byte, name string, raw []byte) []byte {
-	start, atOnce := len(object), wholeBytesMax
+func appendCompressed(object, raw []byte) []byte {
+	atOnce := wholeBytesMax
 	if len(raw) > wholeBytesMax {
 		atOnce = pieceBytes
 	}
-	object = binary.AppendUvarint(append(object, formatVersion, 0, 0, 0, 0), uint64(len(raw)))
+	object = binary.AppendUvarint(object, uint64(len(raw)))
 	for piece := range slices.Chunk(raw, atOnce) {
 		// Pieces join up once their own lengths are cut off.
 		object = slices.Grow(object, s2.MaxEncodedLen(len(piece)))
@@ -59,16 +72,27 @@ func appendSection(object []byte, name string, raw []byte) []byte {
 		object = append(object, packed[n:]...)
 		maybeYield(len(piece))
 	}
-	return endSection(object, name, start)
+	return object
 }
 
 // appendPacked is appendSection for a payload that is compressed already.
-func appendPacked(object []byte, name string, s section) []byte {
-	return endSection(append(append(object, formatVersion, 0, 0, 0, 0), s...), name, len(object))
+func appendPacked(keys *crypt.Ring, object []byte, name string, s section) []byte {
+	return endSection(keys, append(beginSection(keys, object), s...), name, len(object))
+}
+
+// beginSection appends all that comes before the s2 block, for endSection to fill in.
+func beginSection(keys *crypt.Ring, object []byte) []byte {
+	if keys != nil {
+		return append(append(object, encryptedVersion, 0, 0, 0, 0), make([]byte, crypt.IDBytes)...)
+	}
+	return append(object, formatVersion, 0, 0, 0, 0)
 }
 
 // endSection gives its length and its checksum to the section that begins at start.
-func endSection(object []byte, name string, start int) []byte {
+func endSection(keys *crypt.Ring, object []byte, name string, start int) []byte {
+	if keys != nil {
+		object = keys.Encrypt(object, start+sectionHeaderBytes, sectionPlace(name, int64(start)))
+	}
 	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }
@@ -83,6 +107,7 @@ func maybeYield(bytes int) {
 
 // A packer builds an object from blocks, in memory that the next can use again.
 type packer struct {
+	ring   *crypt.Ring
 	name   string
 	object []byte
 	block  []byte // the next section, before compression
@@ -92,12 +117,12 @@ type packer struct {
 }
 
 // begin starts an object whose blocks will come to about so many bytes.
-func (p *packer) begin(name string, bytes int64) {
-	p.name, p.object, p.block = name, slices.Grow(p.object[:0], int(bytes/2)), p.block[:0]
+func (p *packer) begin(keys *crypt.Ring, name string, bytes int64) {
+	p.ring, p.name, p.object, p.block = keys, name, slices.Grow(p.object[:0], int(bytes/2)), p.block[:0]
 }
 
 func (p *packer) endBlock() {
-	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
+	p.object, p.block = appendSection(p.ring, p.object, p.name, p.block), p.block[:0]
 }
 
 func (p *packer) bytes() int64 {
@@ -112,22 +137,32 @@ func (p *packer) retire(to freeList[packer], bytesMax int64) {
 	}
 }
 
+func sectionPlace(name string, offset int64) []byte {
+	return binary.LittleEndian.AppendUint64([]byte(name), uint64(offset))
+}
+
 func sectionChecksum(name string, offset int64, data []byte) uint64 {
 	h := xxhash.New()
-	_, _ = h.Write(binary.LittleEndian.AppendUint64([]byte(name), uint64(offset)))
+	_, _ = h.Write(sectionPlace(name, offset))
 	_, _ = h.Write(data)
 	return h.Sum64()
 }
 
+// sectionBytes returns the length of the section that data begins with, by its header. That may be more than data has.
+func sectionBytes(data []byte) int {
+	if len(data) < sectionHeaderBytes {
+		return sectionFrameBytes
+	}
+	return sectionFrameBytes + int(binary.LittleEndian.Uint32(data[1:]))
+}
+
 // splitSections checks data, read from an object at offset, which must be one
 // or more whole sections.
-func splitSections(name string, offset int64, data []byte) ([]section, error) {
+func splitSections(keys *crypt.Ring, name string, offset int64, data []byte) ([]section, error) {
 	var sections []section
 	for r := codec.NewReader(data); len(sections) == 0 || r.Len() > 0; {
 		start := len(data) - r.Len()
-		if header := r.Take(sectionHeaderBytes); header != nil {
-			r.Take(int(binary.LittleEndian.Uint32(header[1:])))
-		}
+		r.Take(sectionBytes(data[start:]) - sectionChecksumBytes)
 		body, at := data[start:len(data)-r.Len()], offset+int64(start)
 		if r.Uint64() != sectionChecksum(name, at, body) {
 			r.Fail("checksum mismatch")
@@ -135,10 +170,19 @@ func splitSections(name string, offset int64, data []byte) ([]section, error) {
 		if r.Err() != nil {
 			return nil, fmt.Errorf("section at offset %d: %w", at, r.Err())
 		}
-		if body[0] != formatVersion && body[0] != earlierVersion {
-			return nil, fmt.Errorf("%s: %w %d: this build reads %d", name, codec.ErrUnknownVersion, body[0], formatVersion)
+		payload, err := body[sectionHeaderBytes:], error(nil)
+		switch {
+		case body[0] == encryptedVersion:
+			payload, err = keys.Decrypt(payload, sectionPlace(name, at))
+		case body[0] != formatVersion && body[0] != earlierVersion:
+			err = fmt.Errorf("%w %d: this build reads %d", codec.ErrUnknownVersion, body[0], formatVersion)
+		case keys != nil:
+			err = crypt.ErrNotEncrypted
 		}
-		sections = append(sections, body[sectionHeaderBytes:])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		sections = append(sections, payload)
 	}
 	return sections, nil
 }

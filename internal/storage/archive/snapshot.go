@@ -97,7 +97,7 @@ func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
 		}
 	}
 	l := partLayout{firstKey: keys[0].Key, tableAt: int64(len(p.object))}
-	p.object = appendSection(p.object, p.name, table)
+	p.object = appendSection(p.ring, p.object, p.name, table)
 	l.keysAt = int64(len(p.object))
 	for i, kv := range keys {
 		if p.block = entry.AppendVersion(codec.AppendBytes(p.block, kv.Key), kv); len(p.block) >= blockBytes || i == len(keys)-1 {

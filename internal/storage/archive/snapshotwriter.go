@@ -161,14 +161,15 @@ func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error 
 			panic("archive: a snapshot lacks a value that was said to be loaded")
 		}
 	}
-	into.begin(p.name, int64(p.weight))
+	into.begin(w.archive.opts.Keys, p.name, int64(p.weight))
 	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
 	return nil
 }
 
 // putSections puts an object that is only read whole, and that says the same whoever writes it.
 func (w *snapshotWriter) putSections(ctx context.Context, name string, first, second []byte) error {
-	object := appendSection(appendSection(nil, name, first), name, second)
+	keys := w.archive.opts.Keys
+	object := appendSection(keys, appendSection(keys, nil, name, first), name, second)
 	if err := w.archive.Retry(ctx, func() error { return w.put(ctx, name, object) }); !errors.Is(err, bucket.ErrConditionFailed) {
 		return err
 	}
@@ -176,10 +177,7 @@ func (w *snapshotWriter) putSections(ctx context.Context, name string, first, se
 }
 
 func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) error {
-	if _, err := w.archive.bucket.Put(ctx, name, object, bucket.Condition{Absent: w.draft.Outline}); err != nil {
-		return fmt.Errorf("put %s: %w", name, err)
-	}
-	return nil
+	return w.archive.putObject(ctx, name, object, bucket.Condition{Absent: w.draft.Outline})
 }
 
 // owns reports whether w, which may be nil, is at work on an object.

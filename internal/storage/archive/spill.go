@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -42,6 +43,7 @@ var ErrSpillTrimmed = errors.New("the spilled chunk has been flushed and deleted
 type Spill struct {
 	fs     wal.FS
 	dir    string
+	keys   *crypt.Ring
 	chunks atomic.Pointer[[]head.Chunk] // elements are never modified; each has a durable file
 
 	mu       sync.Mutex // is held while a file is written or deleted, and guards the rest
@@ -51,8 +53,8 @@ type Spill struct {
 }
 
 // NewSpill returns an empty spill in a data directory. It does no I/O.
-func NewSpill(fs wal.FS, dataDir string) *Spill {
-	s := &Spill{fs: fs, dir: filepath.Join(dataDir, SpillDir)}
+func NewSpill(fs wal.FS, dataDir string, keys *crypt.Ring) *Spill {
+	s := &Spill{fs: fs, keys: keys, dir: filepath.Join(dataDir, SpillDir)}
 	s.set(nil)
 	return s
 }
@@ -116,7 +118,7 @@ func (s *Spill) check(file string) (head.Chunk, error) {
 	if err != nil {
 		return head.Chunk{}, err
 	}
-	sections, err := splitSections(spilledObject(file), 0, data[:max(0, len(data)-trailerBytes)])
+	sections, err := splitSections(s.keys, spilledObject(file), 0, data[:max(0, len(data)-trailerBytes)])
 	if err != nil {
 		return head.Chunk{}, err
 	}
@@ -198,7 +200,7 @@ func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record
 		// Somebody has made room. What came after the gap could never be uploaded from this disk.
 		return head.Chunk{}, fmt.Errorf("the start of the backlog is lost: %w", err)
 	}
-	c := s.packer.packChunk(cluster, spillEpoch, after, records, blockBytes).chunks[0].Chunk
+	c := s.packer.packChunk(s.keys, cluster, spillEpoch, after, records, blockBytes).chunks[0].Chunk
 	if err := s.write(); err != nil {
 		return head.Chunk{}, err
 	}

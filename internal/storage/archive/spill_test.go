@@ -61,7 +61,7 @@ func TestADamagedOrMissingSpilledChunkIsFound(t *testing.T) {
 	} {
 		_, disk := NewSpillingLeader(t)
 		spoil(disk, path.Join(spillDir, Must(disk.List(spillDir))[1]))
-		if err := NewSpill(disk, "data").Load(); !errors.Is(err, codec.ErrCorrupt) {
+		if err := NewSpill(disk, "data", nil).Load(); !errors.Is(err, codec.ErrCorrupt) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

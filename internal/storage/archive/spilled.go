@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -82,21 +83,21 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 		return head.Chunk{}, a.damaged(objname.Chunk(c), err)
 	}
 	p := a.packers.get()
-	return a.putPacked(ctx, &p, p.relabelChunk(epoch, body, footer))
+	return a.putPacked(ctx, &p, p.relabelChunk(a.opts.Keys, epoch, body, footer))
 }
 
 // relabelChunk is packChunk for a chunk that differs from another only in its writer. An object's name and
 // footer tell that, and its checksums cover the name. But nothing has to be decompressed.
-func (p *packer) relabelChunk(epoch entry.Epoch, body []section, footer *table) *table {
+func (p *packer) relabelChunk(ring *crypt.Ring, epoch entry.Epoch, body []section, footer *table) *table {
 	l := footer.chunks[0]
 	l.Epoch = epoch
-	p.begin(objname.Chunk(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
+	p.begin(ring, objname.Chunk(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
 	for _, s := range body {
-		p.object = appendPacked(p.object, p.name, s)
+		p.object = appendPacked(ring, p.object, p.name, s)
 	}
 	p.block = l.append(entry.AppendPosition(p.block, l.After))
 	p.endBlock()
-	p.object = appendPacked(p.object, p.name, footer.keys)
+	p.object = appendPacked(ring, p.object, p.name, footer.keys)
 	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
 	l.Bytes = int64(len(p.object))
 	return &table{chunks: []layout{l}, keys: bytes.Clone(footer.keys)}

@@ -351,7 +351,7 @@ func (s *search) readSpans(ctx context.Context, spans []span, pick func(*Scratch
 				}
 				maybeYield(len(scratch.raw))
 			}
-			offset += int64(len(packed) + sectionFrameBytes)
+			offset += s.storedBytes(packed)
 		}
 		return nil
 	}

@@ -37,7 +37,7 @@ func ReadLive(ctx context.Context, snapshot io.Reader, source uint64, o ReadOpti
 			return err
 		}
 		return use(state, func(yield func(entry.Record) error) error {
-			p := replayer{state: state, compacted: compacted, yield: yield}
+			p := replayer{state: state, compacted: compacted, yield: yield, salt: o.Keys.Salt()}
 			return r.replay(&p, tx.Bucket(keyBucket).Cursor())
 		})
 	})
@@ -87,6 +87,7 @@ func (r *reader) replay(p *replayer, versions *bbolt.Cursor) error {
 type replayer struct {
 	state     *store.State
 	compacted int64
+	salt      entry.Salt
 	yield     func(entry.Record) error
 }
 
@@ -117,6 +118,6 @@ func (p *replayer) decide(c store.Command) error {
 func (p *replayer) append(body entry.Body) error {
 	at := p.state.Position()
 	var record entry.Record
-	p.state, record = p.state.Apply(entry.Next(at, at.Epoch, p.state.Stamp(), body))
+	p.state, record = p.state.Apply(p.salt.Next(at, at.Epoch, p.state.Stamp(), body))
 	return p.yield(record)
 }

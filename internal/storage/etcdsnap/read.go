@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -42,6 +43,8 @@ var ErrNoHash = errors.New("it does not end in a hash: it is cut short, or was c
 type ReadOptions struct {
 	// AllowNoHash accepts a database that was copied from etcd's data directory.
 	AllowNoHash bool
+	// Keys are those of the cluster that is being made. They also open a snapshot that a node has encrypted.
+	Keys *crypt.Ring
 	// Logger gets progress.
 	Logger *slog.Logger
 }
@@ -65,7 +68,7 @@ func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error)
 		return nil, err
 	}
 	defer f.Close()
-	u := unpacker{ctx: ctx}
+	u := unpacker{ctx: ctx, keys: o.Keys}
 	defer u.close()
 	database, err := u.find(f)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
@@ -26,6 +27,7 @@ type Scratch struct {
 	// SpareBytes returns how much more may be written there.
 	SpareBytes func() (int64, error)
 	Disk       wait.Disk
+	Key        *crypt.Key // may be nil
 }
 
 func (s *Scratch) try(do func() error) error {
@@ -78,6 +80,7 @@ func (s *Scratch) NewSpool(bytes int64) *Spool {
 // Add appends a piece. If it fails, it may still be reading that.
 func (s *Spool) Add(piece []byte) error {
 	offset := s.bytes
+	piece = s.scratch.Key.Encrypted(piece, nil)
 	s.bytes, s.pieces = offset+int64(len(piece)), append(s.pieces, spooledPiece{len(piece), xxhash.Sum64(piece)})
 	return s.scratch.try(func() error {
 		if err := s.scratch.checkRoom(int64(len(piece))); err != nil {
@@ -104,7 +107,11 @@ func (s *Spool) Each(do func(piece []byte) error) error {
 		if xxhash.Sum64(piece) != p.sum {
 			return errRotten
 		}
-		if err := do(piece); err != nil {
+		plain, err := s.scratch.Key.Decrypt(piece, nil)
+		if err != nil {
+			return errRotten
+		}
+		if err := do(plain); err != nil {
 			return err
 		}
 		offset += int64(p.bytes)

@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 )
 
 // Backup jobs compress snapshots, and k3s and RKE zip them, at times with other files.
@@ -32,6 +34,7 @@ const (
 	gzipKind     kind = "compressed with gzip"
 	zstdKind     kind = "compressed with zstd"
 	bzip2Kind    kind = "compressed with bzip2"
+	cairnKind    kind = "encrypted by Cairn"
 )
 
 var signatures = []struct {
@@ -46,6 +49,7 @@ var signatures = []struct {
 	{0, "\x28\xb5\x2f\xfd", zstdKind},
 	{0, "\x50\x2a\x4d\x18", zstdKind}, // as pzstd begins
 	{0, "BZh", bzip2Kind},
+	{0, crypt.StreamMagic, cairnKind},
 	{257, "ustar", tarKind},
 	{0, "\xfd7zXZ\x00", "compressed with xz, which you must unpack first"},
 	{0, "\x04\x22\x4d\x18", "compressed with lz4, which you must unpack first"},
@@ -86,6 +90,7 @@ func kindOf(start []byte) kind {
 // An unpacker finds the one database in a file.
 type unpacker struct {
 	ctx      context.Context
+	keys     *crypt.Ring
 	scratch  []*os.File // which have no names, and so cannot be left behind
 	database *os.File
 	name     string   // of the database
@@ -142,7 +147,7 @@ func (u *unpacker) visit(name string, source io.Reader, layer int) error {
 		err = u.visitZip(file, layer+1)
 	case tarKind:
 		err = u.visitTar(r, layer+1)
-	case gzipKind, zstdKind, bzip2Kind:
+	case gzipKind, zstdKind, bzip2Kind, cairnKind:
 		err = u.visitCompressed(k, r, layer+1)
 	}
 	if err != nil {
@@ -156,6 +161,10 @@ func (u *unpacker) visitCompressed(k kind, packed io.Reader, layer int) (err err
 	switch k {
 	case gzipKind:
 		if r, err = gzip.NewReader(packed); err != nil {
+			return err
+		}
+	case cairnKind:
+		if r, err = u.keys.Reader(packed); err != nil {
 			return err
 		}
 	case bzip2Kind:

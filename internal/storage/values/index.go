@@ -15,13 +15,17 @@ import (
 // cryptographic so that a client, who chooses the Sum, cannot easily arrange that.
 type key [8]byte
 
-func keyOf(id entry.ValueID) key {
-	var b [24]byte
+// secretBytes leave what is hashed within one block of SHA-256.
+const secretBytes = 24
+
+// keyOf takes in a secret if the cache is encrypted, so that the lists confirm no guess at a value.
+func (c *Cache) keyOf(id entry.ValueID) key {
+	var b [24 + secretBytes]byte
 	binary.LittleEndian.PutUint64(b[0:], uint64(id.Revision))
 	binary.LittleEndian.PutUint32(b[8:], id.Ordinal)
 	binary.LittleEndian.PutUint32(b[12:], id.Size)
 	binary.LittleEndian.PutUint64(b[16:], id.Sum)
-	sum := sha256.Sum256(b[:])
+	sum := sha256.Sum256(b[:24+copy(b[24:], c.secret)])
 	return key(sum[:])
 }
 

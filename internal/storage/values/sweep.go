@@ -82,7 +82,7 @@ func (c *Cache) Mark() *Marking {
 }
 
 // Keep protects a value from Sweep, and reports whether the cache holds it. It does no I/O.
-func (m *Marking) Keep(id entry.ValueID) (held bool) { return m.cache.keep(keyOf(id)) }
+func (m *Marking) Keep(id entry.ValueID) (held bool) { return m.cache.keep(m.cache.keyOf(id)) }
 
 // Sweep forgets what was put before Mark and not kept, and reclaims the space.
 func (m *Marking) Sweep(ctx context.Context) {

@@ -459,8 +459,8 @@ func TestPutAndTheReadersDoNotWaitForADiskThatHangs(t *testing.T) {
 
 func FuzzFilesNeverGiveWrongBytes(f *testing.F) {
 	id, b := sample(1)
-	f.Add(appendListing(nil, keyOf(id), location{length: id.Size}), b)
-	f.Add(appendListing(nil, keyOf(id), location{length: 5}), []byte{0xff, 0xff, 0xff, 0xff, 0x0f})
+	f.Add(appendListing(nil, new(Cache).keyOf(id), location{length: id.Size}), b)
+	f.Add(appendListing(nil, new(Cache).keyOf(id), location{length: 5}), []byte{0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, list, records []byte) {
 		dir := t.TempDir()
 		_ = os.WriteFile(filepath.Join(dir, "0"+listSuffix), list, 0o600)

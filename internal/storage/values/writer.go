@@ -107,6 +107,7 @@ type writer struct {
 
 	// These have been added and not yet written.
 	sources []keyLocation
+	lengths []uint32 // on the disk
 	records []byte
 }
 
@@ -124,7 +125,11 @@ func readListing(b []byte, segment uint32) (key, location) {
 }
 
 func (w *writer) add(k key, from location, record []byte) bool {
-	w.sources, w.records = append(w.sources, keyLocation{k, from}), append(w.records, record...)
+	start := len(w.records)
+	if w.records = append(w.records, record...); from.segment == inMemory {
+		w.records = w.cache.options.Key.Encrypt(w.records, start, nil)
+	}
+	w.sources, w.lengths = append(w.sources, keyLocation{k, from}), append(w.lengths, uint32(len(w.records)-start))
 	return len(w.records) < pieceBytes || w.flush()
 }
 
@@ -134,7 +139,7 @@ func (w *writer) flush() bool {
 		return true
 	}
 	err := w.write()
-	w.sources, w.records = w.sources[:0], w.records[:0]
+	w.sources, w.lengths, w.records = w.sources[:0], w.lengths[:0], w.records[:0]
 	if err != nil {
 		w.cache.diskFailed(err)
 	}
@@ -160,9 +165,9 @@ func (w *writer) write() (err error) {
 	start := s.written.Load()
 	listings := make([]byte, 0, len(w.sources)*listingBytes)
 	offset := uint32(start)
-	for _, source := range w.sources {
-		listings = appendListing(listings, source.key, location{s.number, offset, source.place.length})
-		offset += source.place.length
+	for i, source := range w.sources {
+		listings = appendListing(listings, source.key, location{s.number, offset, w.lengths[i]})
+		offset += w.lengths[i]
 	}
 	s.diskBytes.Add(int64(len(w.records) + len(listings)))
 	if err := writeThrough(w.file, w.records, start); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
@@ -22,7 +23,7 @@ import (
 //	16  checksum    xxhash64 of the payload
 //	24  length      of the payload, 4 bytes
 //	28  compressed  4 bytes: 1 if the payload is an s2 block, else 0
-//	32  payload     entries, each behind its length
+//	32  payload     entries, each behind its length; perhaps compressed, and then perhaps encrypted
 const (
 	headerBytes = 32
 	blockBytes  = 4096
@@ -65,24 +66,27 @@ func (b batch) intact() bool {
 
 func (b batch) payload() []byte { return b[headerBytes:][:b.length()] }
 
-// entries decodes a whole batch. Each entry gets its own copy of its bytes,
+// entries decodes a whole batch, which it decrypts in place. Each entry gets its own copy of its bytes,
 // because a value that stays live must not pin a segment's worth of memory.
-func (b batch) entries() ([]*entry.Entry, error) {
+func (b batch) entries(key *crypt.Key) ([]*entry.Entry, error) {
+	payload, err := key.Decrypt(b.payload(), nil)
+	if err != nil {
+		return nil, err
+	}
 	var frames [][]byte
 	if b.compressed() {
-		p, err := parcel.Unpack(b.payload(), batchBytesMax+entryBytesMax)
+		p, err := parcel.Unpack(payload, batchBytesMax+entryBytesMax)
 		if err != nil {
 			return nil, err
 		}
 		frames = p.Frames
 	} else {
-		for r := codec.NewReader(b.payload()); r.Len() > 0; {
+		for r := codec.NewReader(payload); r.Len() > 0; {
 			frames = append(frames, bytes.Clone(r.Bytes()))
 		}
 	}
 	entries := make([]*entry.Entry, len(frames))
 	for i, frame := range frames {
-		var err error
 		if entries[i], err = entry.Decode(frame); err != nil {
 			return nil, err
 		}
@@ -92,6 +96,7 @@ func (b batch) entries() ([]*entry.Entry, error) {
 
 // An encoder makes batches in buffers that it reuses.
 type encoder struct {
+	key    *crypt.Key
 	frames [][]byte // of the batch's entries
 	blocks [][]byte // the same, packed
 	packed []byte   // those blocks that no parcel had
@@ -107,13 +112,14 @@ func (c *encoder) encode(entries []*entry.Entry, parcels []*parcel.Parcel) (b ba
 		bytes += binary.MaxVarintLen32 + len(entries[n].Bytes())
 	}
 	b, compressed := append(c.batch[:0], make([]byte, headerBytes)...), uint32(0)
-	if headerBytes+bytes > blockBytes { // or else there is no block to save
+	if headerBytes+bytes+c.key.Overhead() > blockBytes { // or else there is no block to save
 		b, compressed = c.appendPacked(b, parcels), 1
 	} else {
 		for _, frame := range c.frames {
 			b = codec.AppendBytes(b, frame)
 		}
 	}
+	b = c.key.Encrypt(b, headerBytes, nil)
 	binary.LittleEndian.PutUint32(b[24:], uint32(len(b)-headerBytes))
 	binary.LittleEndian.PutUint32(b[28:], compressed)
 	binary.LittleEndian.PutUint64(b[16:], xxhash.Sum64(b.payload()))
@@ -121,9 +127,9 @@ func (c *encoder) encode(entries []*entry.Entry, parcels []*parcel.Parcel) (b ba
 
 	clear(c.frames)
 	clear(c.blocks)
-	*c = encoder{c.frames[:0], c.blocks[:0], c.packed[:0], b}
+	*c = encoder{c.key, c.frames[:0], c.blocks[:0], c.packed[:0], b}
 	if bytes > 2*batchBytesMax { // one huge entry must not hold memory for ever
-		*c = encoder{}
+		*c = encoder{key: c.key}
 	}
 	return b, n
 }

@@ -40,7 +40,7 @@ func TestABatchOfAnySizeReadsBack(t *testing.T) {
 			_, _ = random.Read(value[:noisy])
 			e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: value})
 			b, _ := c.encode([]*entry.Entry{e}, nil)
-			if got, err := b.entries(); err != nil || !b.intact() || len(got) != 1 || got[0].Position != e.Position {
+			if got, err := b.entries(nil); err != nil || !b.intact() || len(got) != 1 || got[0].Position != e.Position {
 				t.Fatalf("%d bytes, %d of them noise: %v", size, noisy, err)
 			}
 		}
@@ -103,7 +103,7 @@ func TestABatchReadsBackWhicheverOfItsEntriesCameInParcels(t *testing.T) {
 	for from := range entries {
 		for to := from + 1; to <= len(entries); to++ {
 			b, _ := new(encoder).encode(entries[from:to], parcels)
-			got, err := b.entries()
+			got, err := b.entries(nil)
 			if err != nil || !slices.EqualFunc(got, entries[from:to], func(a, b *entry.Entry) bool { return a.Position == b.Position }) {
 				t.Fatalf("entries %d to %d: found %d, %v", from, to, len(got), err)
 			}
@@ -113,7 +113,7 @@ func TestABatchReadsBackWhicheverOfItsEntriesCameInParcels(t *testing.T) {
 	// Only what came in a parcel is not compressed again.
 	clear(frames[3])
 	b, _ := new(encoder).encode(entries, parcels)
-	if _, err := b.entries(); err != nil {
+	if _, err := b.entries(nil); err != nil {
 		t.Errorf("a parcel was not used: %v", err)
 	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	magic   = "cairnwal"
 	version = 4
+	// encryptedVersion adds the directory's key, under which the batches' payloads are.
+	encryptedVersion = version + codec.Encrypted
 
 	incarnationsMax = 1024
 )
@@ -29,6 +31,7 @@ type manifest struct {
 	counter      uint64              // numbers files and salts; only grows
 	witnesses    uint64              // the number of their file
 	segments     []*segment          // in the order of writing: full ones, the current one, spares
+	wrappedKey   []byte              // see key.go
 }
 
 // A segment is one use of one file, whose size never changes.
@@ -47,7 +50,11 @@ type segment struct {
 func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.file, segmentSuffix) }
 
 func (m *manifest) encode() []byte {
-	b := codec.AppendBytes(binary.AppendUvarint([]byte(magic), version), m.node)
+	b := binary.AppendUvarint([]byte(magic), version)
+	if m.wrappedKey != nil {
+		b = codec.AppendBytes(binary.AppendUvarint([]byte(magic), encryptedVersion), m.wrappedKey)
+	}
+	b = codec.AppendBytes(b, m.node)
 	b = entry.AppendPosition(b, m.base)
 	for _, v := range [...]uint64{m.cluster, m.first, m.next, m.counter, m.witnesses, uint64(len(m.incarnations))} {
 		b = binary.AppendUvarint(b, v)
@@ -73,10 +80,13 @@ func decodeManifest(file []byte) (manifest, error) {
 	if string(r.Take(len(magic))) != magic {
 		r.Fail("not a log's manifest")
 	}
-	if v := r.Uvarint(); r.Err() == nil && v != version {
+	var wrappedKey []byte
+	if v := r.Uvarint(); v == encryptedVersion {
+		wrappedKey = r.Bytes()
+	} else if r.Err() == nil && v != version {
 		return manifest{}, fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, v, version, codec.Migration)
 	}
-	m := manifest{node: string(r.Bytes()), base: entry.ReadPosition(&r)}
+	m := manifest{wrappedKey: wrappedKey, node: string(r.Bytes()), base: entry.ReadPosition(&r)}
 	m.cluster, m.first, m.next, m.counter, m.witnesses = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	for range r.Count() {
 		m.incarnations = append(m.incarnations, entry.Incarnation(r.Uint64()))

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Check func() error
 	// OnlyCopy has Open fail with ErrDamaged, and change nothing, where it would empty a damaged log.
 	OnlyCopy bool
+	// Keys encrypt the log. If they do not go with the directory, Open fails with a crypt.Mismatch and changes nothing.
+	Keys *crypt.Ring
 }
 
 // Contents are what Open found.
@@ -60,6 +63,8 @@ func Open(fs FS, dir string, o Options) (*Log, Contents, error) {
 		fs:           fs,
 		dir:          dir,
 		incarnation:  o.Incarnation,
+		keys:         o.Keys,
+		key:          o.Keys.NewKey(),
 		segmentBytes: wholeBlocks(int(cmp.Or(o.SegmentBytes, DefaultSegmentBytes))),
 	}
 	var err error
@@ -118,7 +123,7 @@ func (l *Log) open(o Options) (Contents, error) {
 	} else if err != nil {
 		return c, err
 	}
-	l.node, l.cluster = o.Node, cmp.Or(l.cluster, o.Cluster)
+	l.node, l.cluster, l.encoder.key = o.Node, cmp.Or(l.cluster, o.Cluster), l.key
 	// One beyond the limit never got through Join, so it cannot have voted.
 	l.incarnations = append(l.incarnations[:min(len(l.incarnations), incarnationsMax)], o.Incarnation)
 	if len(l.segments) == 0 {
@@ -186,7 +191,15 @@ func (l *Log) readManifest(name string, o Options) error {
 	if l.node != o.Node {
 		return fmt.Errorf("%w: it belongs to node %q, not %q", ErrForeign, l.node, o.Node)
 	}
-	return l.checkCluster(o.Cluster)
+	if err := l.checkCluster(o.Cluster); err != nil {
+		return err
+	}
+	key, err := l.unwrapKey(l.keys)
+	if err == nil {
+		l.key, l.needs = key, crypt.IDOf(l.wrappedKey)
+		l.keys.Assume(l.needs)
+	}
+	return err
 }
 
 // read loads the manifest and the entries in its segments.
@@ -238,7 +251,7 @@ func (l *Log) readSegment(s *segment, entries []*entry.Entry) ([]*entry.Entry, e
 		case b.serial() < l.next || !b.intact():
 			continue // torn, in this crash or an earlier one
 		}
-		added, err := b.entries()
+		added, err := b.entries(l.key)
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
@@ -48,7 +49,7 @@ func (l *Log) Prepare() error {
 	for range sparesMin + 1 {
 		l.mu.Lock()
 		failed, trimmed, spares := l.failed != nil, l.trimmed(), len(l.spares())
-		due := trimmed > 0 || l.baseLags(baseSegments)
+		due := trimmed > 0 || l.baseLags(baseSegments) || l.cluster != 0 && l.needs != l.keys.Current()
 		l.mu.Unlock()
 		if failed || !due && spares >= sparesMin {
 			break
@@ -281,13 +282,22 @@ func (l *Log) commit(m manifest) error {
 
 // store durably and atomically puts m under name.
 func (l *Log) store(m manifest, name string) error {
+	if l.keys != nil && m.cluster != 0 {
+		m.wrappedKey = l.keys.Wrap(l.key)
+	}
 	if err := l.create(draftName, func(f File) error { return writeAndSync(f, m.encode(), 0) }); err != nil {
 		return err
 	}
 	if err := l.fs.Rename(l.path(draftName), l.path(name)); err != nil {
 		return err
 	}
-	return l.fs.SyncDir(l.dir)
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.needs = crypt.IDOf(m.wrappedKey)
+	return nil
 }
 
 // removeUnusedSegments deletes the numbered files that the manifest does not name. What it

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -64,6 +65,12 @@ func Open(ctx context.Context, b bucket.Bucket, o archive.Options) (*Backup, err
 	if err != nil {
 		return nil, fmt.Errorf("the backup's object %s: %w", markerName, err)
 	}
+	switch {
+	case backup.Encrypted && o.Keys == nil:
+		return nil, crypt.ErrNoKey
+	case !backup.Encrypted && o.Keys != nil:
+		return nil, crypt.ErrNotEncrypted
+	}
 	return backup, nil
 }
 
@@ -72,7 +79,7 @@ func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.He
 	err := bootstrap.CheckNoCluster(ctx, archive.New(b, o))
 	for _, name := range []string{spareMarkerName, markerName} {
 		if err == nil {
-			err = newBackup(b, o).put(ctx, name, head.EncodeForBackup(head.Backup{Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas}))
+			err = newBackup(b, o).put(ctx, name, head.EncodeForBackup(head.Backup{Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Encrypted: len(h.Encryption) > 0}))
 		}
 	}
 	if err != nil && !errors.Is(err, head.ErrBackup) {

@@ -123,6 +123,7 @@ func (b *Backup) stretches(ctx context.Context, c catalog) (all []Stretch, damag
 		}
 		h := head.Head{Cluster: b.Cluster, Counter: 1, Epoch: m.Tip.Epoch, Lease: b.Lease, Released: true, Manifest: m}
 		h.SetReplicas(b.Replicas)
+		h.Encryption = b.opts.Keys.Needed()
 		ledger := head.Ledger{Family: b.Cluster, Next: given}
 		made := map[string][]byte{"head": h.Encode(), "revisions": ledger.Encode()}
 		all = append(all, Stretch{archive.New(view{b.bucket, made}, b.opts), m})

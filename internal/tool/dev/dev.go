@@ -36,6 +36,8 @@ type Config struct {
 	// Port is the first node's client port. Its peer and HTTP ports follow, each
 	// further node's are 10 higher, and the emulator's is the one below.
 	Port int
+	// EncryptionKeyFile may be empty.
+	EncryptionKeyFile string
 	// Out is told what a person needs to know.
 	Out io.Writer
 }
@@ -104,13 +106,20 @@ func plan(config Config) *cluster {
 		c.endpoints = append(c.endpoints, client)
 		c.nodes = append(c.nodes, &child{
 			name: name,
-			args: []string{"serve", "--name", name, "--data-dir", filepath.Join(c.Dir, name),
+			args: append([]string{"serve", "--name", name, "--data-dir", filepath.Join(c.Dir, name),
 				"--bucket", c.bucketURL,
-				"--client-listen", client, "--peer-listen", peer, "--peer-advertise", peer, "--http-listen", http},
+				"--client-listen", client, "--peer-listen", peer, "--peer-advertise", peer, "--http-listen", http}, c.keyFlag()...),
 			readyURL: "http://" + http + "/readyz",
 		})
 	}
 	return c
+}
+
+func (c *cluster) keyFlag() []string {
+	if c.EncryptionKeyFile == "" {
+		return nil
+	}
+	return []string{"--encryption-key-file", c.EncryptionKeyFile}
 }
 
 func (c *cluster) run(ctx context.Context) error {
@@ -122,7 +131,7 @@ func (c *cluster) run(ctx context.Context) error {
 		return err
 	}
 	// Dir may have been copied, with the nodes' disks in it. Each command does nothing unless it is needed.
-	for _, command := range []string{"init", "adopt"} {
+	for _, command := range [][]string{append([]string{"init"}, c.keyFlag()...), {"adopt"}} {
 		if err := c.runOnBucket(ctx, command); err != nil {
 			return err
 		}
@@ -147,8 +156,8 @@ func (c *cluster) run(ctx context.Context) error {
 }
 
 // runOnBucket runs a subcommand to its end.
-func (c *cluster) runOnBucket(ctx context.Context, command string) error {
-	tool := &child{name: command, args: []string{command, "--bucket", c.bucketURL}}
+func (c *cluster) runOnBucket(ctx context.Context, command []string) error {
+	tool := &child{name: command[0], args: append(command, "--bucket", c.bucketURL)}
 	if err := tool.start(c.Config); err != nil {
 		return err
 	}

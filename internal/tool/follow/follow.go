@@ -105,7 +105,7 @@ func (m *mover) begin(ctx context.Context) error {
 	// What is written from now on waits in memory, so etcd may compact it while the copy is made.
 	m.feed, m.cluster = m.startFeed(ctx, now.Revision), m.First.Cluster
 	return m.withSnapshot(ctx, func(snapshot io.Reader) error {
-		return etcdsnap.ReadLive(ctx, snapshot, m.source, etcdsnap.ReadOptions{Logger: m.Logger}, func(state *store.State, history etcdsnap.History) error {
+		return etcdsnap.ReadLive(ctx, snapshot, m.source, etcdsnap.ReadOptions{Keys: m.Archive.Options().Keys, Logger: m.Logger}, func(state *store.State, history etcdsnap.History) error {
 			h, err := bootstrap.ImportHistory(ctx, m.Archive, m.First, state, history)
 			if err == nil {
 				m.Logger.Info("copied; start the nodes now", "cluster", fmt.Sprintf("%x", h.Cluster), "revision", h.Tip.Revision)

@@ -69,3 +69,8 @@ securityContext:
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
 {{- end }}
+
+{{/* These are items of args, volumeMounts and volumes. A subPath would not follow the secret. */}}
+{{- define "cairn.keyFlag" }}--encryption-key-file=/etc/cairn-encryption/keys{{ end }}
+{{- define "cairn.keyMount" }}{name: encryption, mountPath: /etc/cairn-encryption, readOnly: true}{{ end }}
+{{- define "cairn.keyVolume" }}{name: encryption, secret: {secretName: {{ quote .Values.encryption.secretName }}}}{{ end }}

@@ -18,8 +18,17 @@ spec:
         - name: init
           {{- include "cairn.container" . | nindent 10 }}
           env: {{ toJson .Values.env }}
-          args: [init, {{ include "cairn.bucket" . }}]
           resources:
             requests: {cpu: 100m, memory: 256Mi}
             limits: {memory: 256Mi}
+          args:
+            - init
+            - {{ include "cairn.bucket" . }}
+      {{- if .Values.encryption.secretName }}
+            - {{ include "cairn.keyFlag" . }}
+          volumeMounts:
+            - {{ include "cairn.keyMount" . }}
+      volumes:
+        - {{ include "cairn.keyVolume" . }}
+      {{- end }}
 {{- end }}

@@ -79,6 +79,9 @@ spec:
             {{- else }}
             - --insecure-listen
             {{- end }}
+            {{- if .Values.encryption.secretName }}
+            - {{ include "cairn.keyFlag" . }}
+            {{- end }}
             {{- range .Values.args }}
             - {{ quote . }}
             {{- end }}
@@ -99,12 +102,20 @@ spec:
             limits: {memory: {{ .Values.memory }}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/cairn}
-      {{- with include "cairn.secret" . }}
+            {{- if include "cairn.secret" . }}
             - {name: tls, mountPath: /etc/cairn, readOnly: true}
+            {{- end }}
+            {{- if .Values.encryption.secretName }}
+            - {{ include "cairn.keyMount" . }}
+            {{- end }}
       volumes:
+        {{- with include "cairn.secret" . }}
         - name: tls
           secret: {secretName: {{ quote . }}}
-      {{- end }}
+        {{- end }}
+        {{- if .Values.encryption.secretName }}
+        - {{ include "cairn.keyVolume" . }}
+        {{- end }}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -333,7 +333,7 @@ func NewSpillingLeader(t *testing.T) (*Leader, *memfs.FS) {
 func (l *Leader) ReopenSpill(disk *memfs.FS) {
 	l.T.Helper()
 	o := l.Opts
-	o.Spill = archive.NewSpill(disk, "data")
+	o.Spill = archive.NewSpill(disk, "data", l.Opts.Keys)
 	if err := o.Spill.Load(); err != nil {
 		l.T.Fatal(err)
 	}

@@ -36,6 +36,7 @@ func Init(ctx context.Context, a *archive.Archive, first head.Head) (cluster uin
 
 // putFirstHead makes the cluster exist, and then gives it its identity. If it is interrupted between the two, the first node does that.
 func putFirstHead(ctx context.Context, a *archive.Archive, h head.Head) error {
+	h.Encryption = a.Options().Keys.Needed()
 	err := a.PutHeadWithRetries(ctx, h, "")
 	if errors.Is(err, bucket.ErrConditionFailed) {
 		// What stood in the way may be an earlier attempt whose reply was lost.

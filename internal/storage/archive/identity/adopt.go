@@ -93,7 +93,7 @@ func closeOriginal(ctx context.Context, a *archive.Archive, url string, copied *
 	if err != nil {
 		return "", err
 	}
-	original := archive.New(b, archive.Options{URL: url, Sleep: a.Options().Sleep})
+	original := archive.New(b, archive.Options{URL: url, WithoutData: true, Sleep: a.Options().Sleep})
 	if err := checkLeftFor(ctx, original, copied); err != nil {
 		return "", err
 	}

@@ -66,6 +66,19 @@ func TestAnOriginalInAnotherStoreCanBeClosedAfterwards(t *testing.T) {
 	p.requireOnlyHome(t, elsewhereURL)
 }
 
+func TestAnEncryptedOriginalIsClosedWithoutItsKey(t *testing.T) {
+	h := newHome(t)
+	original := openAt(h.store, homeURL)
+	v := Must(original.CurrentHead(t.Context()))
+	v.Counter, v.Encryption = v.Counter+1, []head.KeyID{{1}}
+	Must(original.PutHead(t.Context(), v.Head, v.ETag))
+	p := h.withCopies()
+	Must(Adopt(t.Context(), Reopen(p.open(besideURL), func(o *archive.Options) { o.WithoutData = true }), ""))
+	if _, err := Read(t.Context(), original, homeCluster); !errors.Is(err, ErrCopy) {
+		t.Errorf("a node at the original gets %v", err)
+	}
+}
+
 func TestAnAdoptionThatWasInterruptedLeavesNoHomeAndCanBeRepeated(t *testing.T) {
 	p := newHome(t).withCopies()
 	a := p.open(besideURL)

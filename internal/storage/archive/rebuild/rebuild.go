@@ -173,6 +173,10 @@ func Head(ctx context.Context, a *archive.Archive, r *Survivors, defaults head.H
 	if err := checkSources(ctx, a, r); err != nil {
 		return head.Head{}, err
 	}
+	var err error
+	if h.Encryption, err = a.FindKeys(ctx, r.Cluster, r.over.Manifest); err != nil {
+		return head.Head{}, err
+	}
 	if err := a.CopyHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", objname.Folder(objname.LogsPrefix, h.Cluster), h.Epoch)); err != nil {
 		return head.Head{}, err
 	}

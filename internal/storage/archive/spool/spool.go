@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -19,7 +20,8 @@ import (
 // written in the order of the keys, and chunks are in that of the revisions. So loading each
 // part's values from the bucket would read every chunk since the last snapshot many times.
 type File struct {
-	file    *os.File // has no name, and so cannot be left behind
+	file    *os.File   // has no name, and so cannot be left behind
+	key     *crypt.Key // of the file, if the cluster is encrypted
 	keys    []*entry.KeyValue
 	offsets []int64 // of each key's value
 }
@@ -30,11 +32,11 @@ func Values(ctx context.Context, a *archive.Archive, m head.Manifest, keys []*en
 	if err != nil {
 		return nil, err
 	}
-	s := &File{file: file, keys: keys, offsets: make([]int64, len(keys))}
+	s := &File{file: file, key: a.Options().Keys.NewKey(), keys: keys, offsets: make([]int64, len(keys))}
 	var size int64
 	for i, kv := range keys {
 		if s.offsets[i] = size; kv.Value.Large() {
-			size += int64(kv.Value.Len())
+			size += int64(kv.Value.Len() + s.key.Overhead())
 		}
 	}
 	a.Options().Logger.Info("copying the large values to a temporary file", "directory", os.TempDir(), "bytes", size)
@@ -53,7 +55,7 @@ func (s *File) fill(ctx context.Context, a *archive.Archive, m head.Manifest) er
 	for left := slices.Clone(s.keys); ; {
 		copied := make([]bool, len(left))
 		err := a.ReadValues(ctx, m, left, func(i int, value []byte) {
-			if _, err := s.file.WriteAt(value, s.offsets[i]); err != nil {
+			if _, err := s.file.WriteAt(s.key.Encrypted(value, nil), s.offsets[i]); err != nil {
 				fail(err)
 			}
 			copied[i] = true
@@ -87,11 +89,12 @@ func (s *File) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		if !kv.NeedsLoading() {
 			continue
 		}
-		value := make([]byte, kv.Value.Len())
+		value := make([]byte, kv.Value.Len()+s.key.Overhead())
 		if _, err := s.file.ReadAt(value, s.offsets[first+i]); err != nil {
 			return err
 		}
-		if !kv.ValueID().Matches(value) {
+		value, err := s.key.Decrypt(value, nil)
+		if err != nil || !kv.ValueID().Matches(value) {
 			return fmt.Errorf("%w: %v has changed in the temporary file", codec.ErrCorrupt, kv.ValueID())
 		}
 		kvs[i] = kv.WithValue(value)

@@ -75,7 +75,7 @@ type Node struct {
 // Start returns a node at the empty state, whose History runs until the test ends.
 func Start(t testing.TB, o Options) *Node {
 	n := &Node{t: t, options: o, Bucket: &Bucket{Bucket: memory.New(time.Now)}, state: store.Empty()}
-	n.spill = archive.NewSpill(memfs.New(), "data")
+	n.spill = archive.NewSpill(memfs.New(), "data", nil)
 	n.archive = archive.New(n.Bucket, archive.Options{BlockBytes: o.BlockBytes, Spill: n.spill})
 	n.flushed = map[entry.Index]*store.State{}
 	n.States = map[int64]*store.State{n.state.Revision(): n.state}

@@ -1,0 +1,17 @@
+package entry
+
+// A Salt draws unpredictable numbers, and may be nil. An encrypted cluster puts one in each entry. Heads and the names
+// of objects show entries' checksums, against which anyone could otherwise test guesses at a short value.
+type Salt func() uint64
+
+const (
+	saltBytes = 8
+
+	// These are the flags of an entry's encoding.
+	jumps, salted = 1, 2
+)
+
+// Next is the function Next, for an entry with a salt from s.
+func (s Salt) Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
+	return (*Stock)(nil).Next(after, epoch, stamp, &body, s)
+}

@@ -1,0 +1,175 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
+	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+)
+
+// newEncryptedLeader has written some history under the key "old", and also has "new".
+func newEncryptedLeader(t *testing.T) *Leader {
+	o := Small
+	o.Keys = crypttest.Ring(t, "old", "new")
+	l := NewLeader(t, o, Policy{SnapshotChunks: 5, IndexChunks: 3})
+	l.Latest.Encryption = o.Keys.Needed()
+	l.PutHead()
+	l.Run(12, 8)
+	return l
+}
+
+// nameKeys puts a head that names them, and has the leader follow it.
+func nameKeys(l *Leader, names ...string) {
+	l.Latest.Encryption = nil
+	for _, name := range names {
+		l.Latest.Encryption = append(l.Latest.Encryption, crypttest.Ring(l.T, name).Current())
+	}
+	l.PutHead()
+	Must(l.Archive.ReadHead(l.Ctx))
+}
+
+func TestAfterRekeyTheNewKeyAloneReadsAllOfTheHistory(t *testing.T) {
+	l := newEncryptedLeader(t)
+	l.WantReadable()
+	l.Inline = true
+	l.Write()
+	l.Flush()
+	saved := head.SavedLog{Node: "a", Seen: l.Latest.Mark(), Base: l.Latest.Tip, Last: l.Latest.Tip, Chunks: l.Latest.Chunks}
+	Must(0, l.Archive.SaveLog(l.Ctx, saved, nil))
+
+	nameKeys(l, "new", "old")
+	if err := l.Archive.Rekey(l.Ctx, l.Latest.Head); !errors.Is(err, ErrOldKeyInUse) {
+		t.Fatalf("with an old chunk inside the head: %v", err)
+	}
+	l.Inline = false
+	l.Run(4, 8)
+	rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "unused", "new", "old")})
+	if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); !slices.Equal(found, l.Latest.Encryption) {
+		t.Errorf("without the head the keys are %v, and not %v", found, l.Latest.Encryption)
+	}
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	nameKeys(l, "new")
+	Must(0, l.Archive.UploadInline(l.Ctx, saved.Chunks)) // which was packed under the old key
+
+	l.Opts.Keys = crypttest.Ring(t, "new")
+	l.Archive = l.Reader()
+	l.WantReadable()
+	l.WantRestorable(nil)
+	for _, o := range Must(l.Archive.ListEncrypted(l.Ctx, l.Latest.Cluster)) {
+		data := l.Contents(o.Name)
+		if IsDescription(o) {
+			data = []byte(Must(head.DecodeSavedLog(data)).Chunks[len(saved.Chunks)-1].Inline)
+		}
+		if crypt.IDOf(data[SectionHeaderBytes:]) != l.Opts.Keys.Current() {
+			t.Errorf("%s has the old key", o.Name)
+		}
+	}
+}
+
+func TestRekeyWaitsForAnUploadAndBringsBackNothingThatWasDeleted(t *testing.T) {
+	l := newEncryptedLeader(t)
+	name := l.Names(objname.ChunksPrefix)[0]
+	data, began, land, done := l.Contents(name), make(chan bool), make(chan bool), make(chan error)
+	l.Bucket.Intercept(func(_, object string) error {
+		if object == name {
+			close(began)
+			<-land
+		}
+		return nil
+	})
+	go func() { done <- l.Archive.PutOnce(l.Ctx, name, data) }()
+	<-began
+	nameKeys(l, "new", "old")
+	l.Bucket.Intercept(func(verb, object string) error {
+		if verb == "put" && object == name {
+			l.Replace(name, nil)
+		}
+		return nil
+	})
+	if err := l.Archive.Rekey(l.Ctx, l.Latest.Head); !errors.Is(err, ErrOldKeyInUse) {
+		t.Errorf("with an old upload in flight: %v", err)
+	}
+	close(land)
+	Must(0, errors.Join(<-done, l.Archive.Rekey(l.Ctx, l.Latest.Head)))
+	if slices.Contains(l.Names(objname.ChunksPrefix), name) {
+		t.Error("the object is back")
+	}
+}
+
+func TestAWrongKeyIsNotDamageAndDamageIsNotAWrongKey(t *testing.T) {
+	l := newEncryptedLeader(t)
+	c := Must(l.Archive.AllChunks(l.Ctx, l.Latest.Manifest))[0]
+	for want, keys := range map[error]*crypt.Ring{crypt.ErrNoKey: nil, crypt.ErrWrongKey: crypttest.Ring(t, "other")} {
+		a := New(l.Bucket, Options{Keys: keys, Damaged: func(name string) { t.Errorf("%s was taken to be damaged", name) }})
+		_, ofHead := a.ReadHead(l.Ctx)
+		if _, err := a.DownloadChunk(l.Ctx, c, nil); !errors.Is(ofHead, want) || !errors.Is(err, want) || IsDamage(err) {
+			t.Errorf("got %v and %v, and not %v", ofHead, err, want)
+		}
+	}
+	for offset := range int64(SectionHeaderBytes + crypt.IDBytes + 2) {
+		sound := slices.Clone(l.Contents(objname.Chunk(c)))
+		l.FlipByte(objname.Chunk(c), offset)
+		if _, err := l.Reader().DownloadChunk(l.Ctx, c, nil); !IsDamage(err) {
+			t.Errorf("with byte %d changed: %v", offset, err)
+		}
+		l.Replace(objname.Chunk(c), sound)
+	}
+	if _, err := SplitSections(l.Opts.Keys, "name", 0, AppendSection(nil, nil, "name", nil)); !errors.Is(err, crypt.ErrNotEncrypted) {
+		t.Errorf("a section that anyone could have made: %v", err)
+	}
+}
+
+// A garbler spoils the first get of each object.
+type garbler struct {
+	bucket.Bucket
+	garble func([]byte) []byte
+	got    sync.Map
+}
+
+func (g *garbler) Get(ctx context.Context, name string) ([]byte, string, error) {
+	data, etag, err := g.Bucket.Get(ctx, name)
+	if _, again := g.got.LoadOrStore(name, true); err == nil && !again {
+		data = g.garble(slices.Clone(data))
+	}
+	return data, etag, err
+}
+
+func TestRekeyStoresNothingThatWasDamagedOnItsWayFromTheBucket(t *testing.T) {
+	for name, garble := range map[string]func([]byte) []byte{
+		"in the middle": func(b []byte) []byte { b[len(b)/2]++; return b },
+		"at the end":    func(b []byte) []byte { b[len(b)-1]++; return b },
+		"cut short":     func(b []byte) []byte { return b[:len(b)-TrailerBytes] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newEncryptedLeader(t)
+			nameKeys(l, "new", "old")
+			l.Archive.SetBucket(&garbler{Bucket: l.Bucket, garble: garble})
+			Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+			l.Opts.Keys = crypttest.Ring(t, "new")
+			l.Archive = l.Reader()
+			nameKeys(l, "new")
+			l.WantSound()
+		})
+	}
+}
+
+func TestRekeyReachesTheSectionsBehindADamagedOne(t *testing.T) {
+	l := newEncryptedLeader(t)
+	c := Must(l.Archive.AllChunks(l.Ctx, l.Latest.Manifest))[0]
+	name := objname.Chunk(c)
+	l.FlipByte(name, 3) // in the first one's length
+	nameKeys(l, "new", "old")
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	if _, err := SplitSections(crypttest.Ring(t, "new"), name, c.Footer, l.Contents(name)[c.Footer:c.Bytes-TrailerBytes]); err != nil {
+		t.Error(err)
+	}
+}

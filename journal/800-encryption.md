@@ -1,0 +1,31 @@
+# Encryption, and changing its key in place
+
+Whoever could read the bucket or a disk could read every secret. [The guide](../docs/operate/encryption.md) and [the format](../docs/reference/formats/encryption.md) say what was built.
+The options below were weighed on paper. Only the chosen ones were built and timed.
+
+| what is encrypted | |
+|---|---|
+| Each value, as Kubernetes does | Keys, users and hashes still show, and nothing compresses any more. |
+| Whole objects, by a wrapper around the bucket | A ranged read must be widened to the cipher's blocks. It misses the chunks inside the head, and the disk. |
+| **Each section, log batch and cached value, after compression and inside its checksum** | Chosen. These already are the units of reading. Damage fails the checksum, and a wrong key shows by its id, so neither is taken for the other. |
+
+| the cipher | |
+|---|---|
+| AES-GCM with random nonces | Safe for 2^32 pieces under one key, which is six hours at 200,000 a second. |
+| AES-GCM with counters | A disk that is rolled back, or a bucket that is copied, repeats them. |
+| **XChaCha20-Poly1305 with random nonces** | Chosen. A century at that rate is 2^49 pieces, so two share a nonce with a chance of 2^-95. It adds 40 bytes to each. |
+
+| changing the key | |
+|---|---|
+| Wrap one data key anew | Instant, but whoever had the old key and one old head reads all that is ever written. It is used only for the disks. |
+| Wait for the old objects to expire | A quiet cluster keeps its snapshot for ever. |
+| **Rewrite each object under its own name** | Chosen. No length changes, so no head or index does. The price is that objects are no longer quite immutable, and that a put which lands very late brings the old key back. |
+
+Two leaks were not in the data. Heads and names show entries' checksums, which would confirm a guess at a short value, so entries have a salt.
+And whoever can write a record to the bucket was sent every write as a peer, so peers prove that they have the key.
+
+## What a second reading found
+
+- The rewrite put back whatever it could not read. A byte that flipped on its way from the bucket would have become damage for good. It now reads such an object twice.
+- The rewrite stopped at a section whose length was damaged. The sound ones behind it kept the old key, and would later have been called a wrong key. It now searches for them.
+- `cairn adopt` could not read an encrypted original's head, warned, and went on. That left two homes for one cluster.
