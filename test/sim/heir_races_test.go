@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // These are the races of the line of succession that seeds seldom reach. The checks are those made in every run.
@@ -117,14 +115,13 @@ func TestAVoterThatSealedForAnHeirWhoNeverCameIsBroughtBackInAnOutage(t *testing
 		heal := bucketOutage(w, nil)
 		w.runFor(w.config.Lease) // so that the leader keeps its voters, and the line open
 		w.sealInVain()
-		w.awaitService(3*w.config.BucketTimeout, w.nodes...) // it may have sealed the next turn too
+		w.awaitService(2*w.config.BucketTimeout, w.nodes...)
 		heal()
 	})
 }
 
-// The leader sets out to drop that voter, by a put that stays in doubt. So the line is shut, and only a bid can bring it back.
+// If the leader set out to drop that voter, the put would stay in doubt. The line would be shut, and only a bid could bring it back.
 func TestAVoterThatSealsInVainAsAnOutageBeginsIsBroughtBack(t *testing.T) {
-	known.SlowBug(t, "H37", "does not serve")
 	tellOfHeirs(t, linePlan(), always, func(w *world) {
 		heal := bucketOutage(w, nil)
 		w.sealInVain()
@@ -148,4 +145,26 @@ func TestTheOutageLeaseOutlastsAnHeirThatFailsBeforeItIsAnswered(t *testing.T) {
 		resume()
 		restart()
 	})
+}
+
+func TestAnHeirThatFallsSilentInItsFirstSecondIsReplacedAsSoonAsAnyLeader(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{0, 20 * ms, 500 * ms} {
+		t.Run(age.String(), func(t *testing.T) {
+			p := outagePlan(5, time.Hour)
+			p.config.Replicas, p.linkLatency = 5, 2*ms
+			tellOfHeirs(t, p, always, func(w *world) {
+				old, heal := w.holder(), bucketOutage(w, nil)
+				restart := powerLoss(w, old)
+				w.finely("there is an heir", func() bool { return w.turnsTaken > 0 })
+				w.runFor(age)
+				first := w.heir
+				resume := pause(w, first)
+				w.awaitService(300*ms, slices.DeleteFunc(w.others(old), func(n *node) bool { return n == first })...)
+				heal()
+				resume()
+				restart()
+			})
+		})
+	}
 }

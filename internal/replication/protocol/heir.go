@@ -55,18 +55,27 @@ func (m *Machine) planTurn(v *leaderless) {
 	}
 }
 
+// yieldToHeir leaves an heir for which this node has just sealed time to finish, even if this node would go
+// first. If it asked for a later turn now, the voters that sealed for it could not follow that heir.
+func (m *Machine) yieldToHeir(s *Seal) {
+	if s.Line != 0 && s.Through > m.yieldedThrough {
+		m.yieldedThrough, m.heirDue = s.Through, m.now+m.Heartbeat
+	}
+}
+
 // nextTurn returns this node's next turn, if a quorum seems ready to seal for it, or else 0.
+// It passes over the turns that any of them has sealed, which that voter could not follow.
 func (m *Machine) nextTurn() entry.Epoch {
-	award, ready := m.inLine(), 1
+	award, ready, sealed := m.inLine(), 1, max(m.epoch, m.sealed)
 	if award == 0 || !m.mayBeHeir() {
 		return 0
 	}
 	for _, p := range m.peers {
 		if m.hasStatus(p, true) && p.stance.Line == award {
-			ready++
+			ready, sealed = ready+1, max(sealed, p.stance.Sealed)
 		}
 	}
-	for turn := max(m.epoch, m.sealed) + 1; ready >= m.head.Quorum && m.head.Spans(turn); turn++ {
+	for turn := sealed + 1; ready >= m.head.Quorum && m.head.Spans(turn); turn++ {
 		if m.head.HolderOf(turn) == m.Self {
 			return turn
 		}

@@ -89,7 +89,7 @@ func (m *Machine) seekLeader() {
 		v.agreedAt = m.now
 		fallthrough
 	default:
-		if due := max(v.agreedAt+m.candidateWait(), v.yieldUntil); v.attempt != nil || v.turn != 0 && m.now >= due || m.now >= due+m.heirsHeadStart() && m.maySeal() {
+		if due := max(v.agreedAt+m.candidateWait(), v.yieldUntil); v.attempt != nil || v.turn != 0 && m.now >= max(due, m.heirDue) || m.now >= due+m.heirsHeadStart() && m.maySeal() {
 			m.takeOver(v)
 		}
 	}
@@ -123,7 +123,7 @@ func (m *Machine) leaderStatus() *LeaderStatus {
 	return &LeaderStatus{
 		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(),
 		Resigned: m.head.Spans(m.epoch) && m.holder() == m.Self, Successor: m.successor,
-		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(),
+		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(), Sealed: m.sealed,
 	}
 }
 

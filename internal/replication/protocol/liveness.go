@@ -56,7 +56,12 @@ func (m *Machine) silent(p *peer) bool { return p != nil && p.aliveUntil != 0 &&
 // takeover waits for a learner. One whose relays have failed must go on telling
 // the leader so, which a node that has lost the leader does not do.
 func (m *Machine) leaderSilent() bool {
-	return m.source != nil && m.source.standing == Voting && m.silent(m.find(m.source.leader.Name))
+	return m.followsAsVoter() && m.silent(m.find(m.source.leader.Name))
+}
+
+// followsAsVoter goes by the head too, since a new leader calls nobody a voter for up to a second.
+func (m *Machine) followsAsVoter() bool {
+	return m.source != nil && (m.source.standing == Voting || m.head.Voters.Contains(m.Self))
 }
 
 // extendLiveness takes a gap between this process's own steps, in which it was not

@@ -116,7 +116,8 @@ type LeaderStatus struct {
 	Leaving bool
 	Last    entry.Position
 	// Line is the id of the award under which the sender would seal for an heir, or 0.
-	Line uint64
+	Line   uint64
+	Sealed entry.Epoch // the sender refuses this epoch and all below it
 }
 
 // A Seal asks a node to refuse Epoch from now on, and to report its log.

@@ -86,6 +86,8 @@ func (l *leader) wantsLine() bool {
 	switch {
 	case l.Succession == SuccessionAuto && l.now >= s.ailedAt+calmLeases*l.Lease, l.lineObstacle() != "":
 		return false
+	case l.awaitsHeir():
+		return true
 	case l.now == s.ailedAt:
 		return l.bound() || l.quorumActive() && !l.votersLag()
 	}
@@ -96,6 +98,12 @@ func (l *leader) wantsLine() bool {
 		}
 	}
 	return live > l.head.Quorum
+}
+
+// awaitsHeir reports whether a voter has sealed this epoch for an heir. The line then stays open and the voters
+// as they are, since the next heir brings that voter back. A put that dropped it might stay in doubt through an outage.
+func (l *leader) awaitsHeir() bool {
+	return l.bound() && l.sealMet != 0 && l.succession.shutProbe == 0 && !l.succession.excludes
 }
 
 // lineObstacle says what keeps the line shut whatever the state of the bucket, or returns "".

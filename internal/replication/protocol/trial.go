@@ -13,7 +13,7 @@ func (m *Machine) leaderLate() bool {
 	if m.lostLeader() {
 		return true
 	}
-	if m.source == nil || m.source.standing != Voting {
+	if !m.followsAsVoter() {
 		return false
 	}
 	p := m.find(m.source.leader.Name)
