@@ -104,6 +104,7 @@ type failover struct {
 	faults []string
 	rounds int
 	calm   time.Duration
+	proxy  bool
 }
 
 func failoverCommand() *cobra.Command {
@@ -114,6 +115,9 @@ func failoverCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
+	// Stock clients wait seconds for a paused node, and the proxy does not. It is off because etcd's runs have none. Give it
+	// to measure the p99 across a silent leader: see journal/792-a-silent-leader-behind-the-proxy.md.
+	cmd.Flags().BoolVar(&f.proxy, "proxy", false, "send all of Cairn's clients through cairn proxy")
 	return cmd
 }
 
@@ -146,6 +150,9 @@ func (f *failover) run(ctx context.Context) error {
 	f.report.Failover = &failoverResult{System: f.name}
 	writes := f.rate * (f.calm + time.Duration(f.rounds*len(chosen))*(faultLeadIn+2*faultTime)).Seconds()
 	err := f.withSystem(ctx, f.name, writes, func(s *system.System) error {
+		if err := f.useProxy(ctx, s); err != nil {
+			return err
+		}
 		return f.withGenerator(ctx, s.Endpoints, func(g *load.Generator, _ time.Duration) error {
 			err := f.attach(g, g.Fleet.Watches(), g.Fleet.Connections())
 			if err == nil && f.calm > 0 {
@@ -164,13 +171,24 @@ func (f *failover) run(ctx context.Context) error {
 	return err
 }
 
+func (f *failover) useProxy(ctx context.Context, s *system.System) error {
+	if !f.proxy || f.name != system.Cairn {
+		return nil
+	}
+	k := clientKinds[slices.IndexFunc(clientKinds, func(k clientKind) bool { return k.name == "proxy" })]
+	address, _, err := k.startProxy(s, ctx)
+	f.load.Connect = func() (load.Conn, error) { return k.dial([]string{address}) }
+	f.load.AttemptTimeout = f.load.Patience // the proxy repeats calls itself
+	return err
+}
+
 func (f *failover) stayCalm(g *load.Generator) error {
 	log.Printf("  calm for %v", f.calm)
-	term := g.Term()
+	before := g.Takeovers()
 	record, err := g.Run(f.rate, load.For(f.calm))
 	if err == nil {
 		f.report.Failover.Calm = newStretch(record, record.From, record.To)
-		f.report.Failover.CalmTakeovers = g.Term() - term
+		f.report.Failover.CalmTakeovers = g.Takeovers() - before
 	}
 	return err
 }
@@ -178,7 +196,7 @@ func (f *failover) stayCalm(g *load.Generator) error {
 // try does one fault under load, and mends it. Writes go on until the victim is
 // mended and a little longer, but not for all its catching up, which would only fill the disk.
 func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator, c fault) error {
-	term := g.Term()
+	before := g.Takeovers()
 	var struck, mended time.Duration
 	record, err := g.Run(f.rate, func(ctx context.Context) (err error) {
 		if struck, mended, err = c.inflict(ctx, s, g); err != nil {
@@ -195,12 +213,12 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.name, err)
 	}
-	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Term() - term}
+	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Takeovers() - before}
 	if !c.follower {
 		trial.Needless = max(0, trial.Needless-1)
 	}
 	f.report.Failover.Faults = append(f.report.Failover.Faults, trial)
-	log.Printf("  %s: longest gap %.0f ms, last watcher p99 %.0f ms, %d takeovers", c.name, trial.Load.LongestGap, trial.Load.LastWatcher.P99, g.Term()-term)
+	log.Printf("  %s: longest gap %.0f ms, last watcher p99 %.0f ms, %d takeovers", c.name, trial.Load.LongestGap, trial.Load.LastWatcher.P99, g.Takeovers()-before)
 	return nil
 }
 

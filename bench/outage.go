@@ -71,11 +71,11 @@ func (o *outage) run(ctx context.Context) error {
 			if err := o.attach(g, g.Fleet.Watches(), g.Fleet.Connections()); err != nil {
 				return err
 			}
-			term := g.Term()
+			before := g.Takeovers()
 			if err := o.play(ctx); err != nil {
 				return err
 			}
-			o.result.Takeovers = g.Term() - term
+			o.result.Takeovers = g.Takeovers() - before
 			o.result.print()
 			return nil
 		})
