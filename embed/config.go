@@ -2,6 +2,7 @@ package embed
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -56,6 +57,10 @@ type Config struct {
 	ConfirmFromDisk                     bool
 	Lease, LeaderTimeout, FlushInterval time.Duration
 
+	// Succession is "off", the default, "auto" or "always". It and TrustDisks are trades: read docs/operate/succession.md first.
+	Succession string
+	TrustDisks bool
+
 	// MemoryBytes sizes the node's queues and caches, and bounds its keys. It is not allocated
 	// in advance. The default is DefaultMemoryBytes.
 	MemoryBytes                 int64
@@ -82,7 +87,7 @@ type PeerTLS struct {
 	CertFile, KeyFile, TrustedCAFile string
 }
 
-func (c *Config) nodeConfig() node.Config {
+func (c *Config) nodeConfig() (node.Config, error) {
 	n := node.DefaultConfig()
 	n.Name, n.Bucket, n.DataDir, n.ReadOnly = c.Name, c.Bucket, c.DataDir, c.ReadOnly
 	n.EncryptionKeyFile = c.EncryptionKeyFile
@@ -99,7 +104,10 @@ func (c *Config) nodeConfig() node.Config {
 	n.Watch.ProgressInterval = cmp.Or(c.WatchProgressNotifyInterval, n.Watch.ProgressInterval)
 
 	p := &n.Protocol
-	p.Zone, p.ConfirmFromDisk = c.Zone, c.ConfirmFromDisk
+	if err := p.Succession.UnmarshalText([]byte(cmp.Or(c.Succession, p.Succession.String()))); err != nil {
+		return n, fmt.Errorf("--succession %q: %w", c.Succession, err)
+	}
+	p.Zone, p.ConfirmFromDisk, p.TrustDisks = c.Zone, c.ConfirmFromDisk, c.TrustDisks
 	p.Replicas = cmp.Or(c.Replicas, p.Replicas)
 	p.Lease = cmp.Or(c.Lease, p.Lease)
 	p.LeaderTimeout = cmp.Or(c.LeaderTimeout, p.LeaderTimeout)
@@ -110,5 +118,5 @@ func (c *Config) nodeConfig() node.Config {
 	p.Periods.OutageLease = *cmp.Or(c.OutageLease, &p.Periods.OutageLease)
 
 	n.FillDefaults(node.Given{Name: c.Name != "", Replicas: c.Replicas != 0, FlushInterval: c.FlushInterval != 0})
-	return n
+	return n, nil
 }

@@ -70,10 +70,13 @@ type Node struct {
 // The node runs until it is closed or ctx ends, which stops it as Close does. So ctx must
 // not be one that is meant to bound only the start: give that one to WaitReady.
 func Start(ctx context.Context, config Config) (*Node, error) {
+	c, err := config.nodeConfig()
+	if err != nil {
+		return nil, err
+	}
 	n := &Node{usesTLS: config.ClientTLS.CertFile != "", listening: make(chan struct{}), done: make(chan struct{})}
 	ctx, n.stop = context.WithCancelCause(ctx)
 	var once sync.Once
-	c := config.nodeConfig()
 	c.Host.Listening = func(clients, http net.Addr) {
 		once.Do(func() {
 			n.clientAddr, n.httpAddr = clients, http

@@ -3,7 +3,9 @@ package embed_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -96,6 +98,7 @@ func TestMistakesAreReported(t *testing.T) {
 		"--data-dir is required": {},
 		"--bucket is required":   {DataDir: t.TempDir(), Replicas: 3},
 		"--lease":                {DataDir: t.TempDir(), Lease: time.Millisecond},
+		"off, auto or always":    {DataDir: t.TempDir(), Succession: "on"},
 		"--client-listen":        {DataDir: t.TempDir(), ClientListen: "no port"},
 	} {
 		if _, err := embed.Start(t.Context(), config); err == nil || !strings.Contains(err.Error(), says) {
@@ -132,4 +135,24 @@ func BenchmarkStartAndClose(b *testing.B) {
 	for b.Loop() {
 		check(b, start(b, embed.Config{DataDir: b.TempDir()}).Close())
 	}
+}
+
+func TestEmbeddedNodesOpenTheLineOfSuccession(t *testing.T) {
+	bucket := "file://" + t.TempDir()
+	check(t, embed.Init(t.Context(), bucket))
+	var last *embed.Node
+	for _, name := range []string{"a", "b", "c"} {
+		last = start(t, embed.Config{Name: name, Bucket: bucket, DataDir: t.TempDir(), Succession: "always"})
+	}
+	eventually(t, func() error {
+		response, err := http.Get("http://" + last.HTTPAddr().String() + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if metrics, err := io.ReadAll(response.Body); err != nil || strings.Contains(string(metrics), "\ncairn_succession_open 1\n") {
+			return err
+		}
+		return errors.New("the line is shut")
+	})
 }
