@@ -44,6 +44,10 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", "line.Until == 0", "false"}}},
 	{name: "a bound leader leaves a sealed voter out until the bucket is back", story: "TestAVoterThatSealedForAnHeirWho", edits: []edit{
 		{"replication/protocol/outage.go", "l.succession.shutProbe == 0", "false"}}},
+	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
+		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}}},
+	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
+		{"replication/protocol/liveness.go", " || m.bound() && m.head.Voters.Contains(m.Self)", ""}}},
 	{name: "a bound leader waits for its voters for ever", story: "TestAnOpenLineStopsALeader", edits: []edit{
 		{"replication/protocol/stepdown.go", "if l.stranded() {", "if false {"}}},
 }

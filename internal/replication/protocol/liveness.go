@@ -59,9 +59,9 @@ func (m *Machine) leaderSilent() bool {
 	return m.followsAsVoter() && m.silent(m.find(m.source.leader.Name))
 }
 
-// followsAsVoter goes by the head too, since a new leader calls nobody a voter for up to a second.
+// followsAsVoter goes by the head too while the line of succession is open, since an heir calls nobody a voter for up to a second.
 func (m *Machine) followsAsVoter() bool {
-	return m.source != nil && (m.source.standing == Voting || m.head.Voters.Contains(m.Self))
+	return m.source != nil && (m.source.standing == Voting || m.bound() && m.head.Voters.Contains(m.Self))
 }
 
 // extendLiveness takes a gap between this process's own steps, in which it was not
