@@ -29,3 +29,4 @@ And whoever can write a record to the bucket was sent every write as a peer, so 
 - The rewrite put back whatever it could not read. A byte that flipped on its way from the bucket would have become damage for good. It now reads such an object twice.
 - The rewrite stopped at a section whose length was damaged. The sound ones behind it kept the old key, and would later have been called a wrong key. It now searches for them.
 - `cairn adopt` could not read an encrypted original's head, warned, and went on. That left two homes for one cluster.
+- The old key could leave the head while a node's `inline-chunks` was still under it.

@@ -43,8 +43,9 @@ func (m *member) keyReport() (r keyReport) {
 	if m.keys == nil {
 		return r
 	}
-	if r.wanted = m.keys.Wanted(); len(m.spill.Chunks()) == 0 {
-		r.onDisk = m.log.Needs()
+	r.wanted = m.keys.Wanted()
+	if id := m.log.Needs(); len(m.spill.Chunks()) == 0 && archive.InlineIsUnder(id, readInline(m.DataDir, m.head.Load().Cluster)) {
+		r.onDisk = id
 	}
 	return r
 }

@@ -30,6 +30,11 @@ const rekeyShare = 4
 // firstKey returns the key of the object that begins with data.
 func firstKey(data []byte) crypt.ID { return crypt.IDOf(data[min(len(data), sectionHeaderBytes):]) }
 
+// InlineIsUnder reports whether all of those chunks that are inline are under that key.
+func InlineIsUnder(id crypt.ID, chunks []head.Chunk) bool {
+	return !slices.ContainsFunc(chunks, func(c head.Chunk) bool { return c.Inline != "" && firstKey([]byte(c.Inline)) != id })
+}
+
 // rekeyed returns a copy of an object under the current key, or nil if that changes nothing. It also reports whether all of
 // data is sound. What is not stays as it is, and the sections behind it are searched for, since a ranged read still reaches them.
 func (a *Archive) rekeyed(name string, data []byte) (object []byte, sound bool) {
@@ -98,8 +103,7 @@ func (a *Archive) putObject(ctx context.Context, name string, data []byte, condi
 
 // Rekey returns once no object needs any but the current key, which h names. Only the leader may call it.
 func (a *Archive) Rekey(ctx context.Context, h head.Head) error {
-	current := a.opts.Keys.Current()
-	if !a.uploads.areAllUnder(current) || slices.ContainsFunc(h.Chunks, func(c head.Chunk) bool { return c.Inline != "" && firstKey([]byte(c.Inline)) != current }) {
+	if current := a.opts.Keys.Current(); !a.uploads.areAllUnder(current) || !InlineIsUnder(current, h.Chunks) {
 		return ErrOldKeyInUse
 	}
 	objects, err := a.listEncrypted(ctx, h.Cluster)
