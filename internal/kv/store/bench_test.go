@@ -187,10 +187,10 @@ func scattered(keys []*entry.KeyValue) []*entry.KeyValue {
 // BenchmarkStaleID looks for an id whose sender last saw the oldest revision.
 func BenchmarkStaleID(b *testing.B) {
 	l := newLeader()
-	for i := range requestsMax {
+	for i := range requestsKept {
 		l.requests.add(dedupRecord{nonce: l.newID(i).Nonce, revision: int64(i + 1)})
 	}
-	for i := requestsMax; b.Loop(); i++ {
+	for i := requestsKept; b.Loop(); i++ {
 		l.requests.find(l.newID(i))
 	}
 }
@@ -206,7 +206,7 @@ func BenchmarkCount(b *testing.B) {
 // BenchmarkLoad loads the worst case: every key leased, and a full request table.
 func BenchmarkLoad(b *testing.B) {
 	l, keys := newLeader(), manyKeys(benchKeys, nil, 12_000)
-	for i := range requestsMax {
+	for i := range requestsKept {
 		l.requests.add(dedupRecord{nonce: l.newID(i).Nonce, revision: 1})
 	}
 	meta := l.AppendMeta(nil)

@@ -9,10 +9,10 @@ import "cmp"
 const (
 	// idleReceiptsMax bounds those of requests that changed nothing. A user's share is
 	// more than all the writes that can wait for a leader at a failover.
-	idleReceiptsMax = requestsMax / 2
+	idleReceiptsMax = requestsKept / 2
 	// keylessReceiptsMax bounds the others, which are mostly grants and revocations. They
 	// are real work, and are bounded only at the current revision.
-	keylessReceiptsMax = requestsMax
+	keylessReceiptsMax = requestsKept
 )
 
 // dedupBudgets counts the receipts of requests that wrote no key.

@@ -7,11 +7,11 @@ import (
 	"sort"
 )
 
-// The floor rises in steps of about a tenth of these limits.
+// These limits are promised. So the floor rises only when one is exceeded by about a tenth, and only as far as the limit.
 const (
-	// Requests are remembered for requestMillis, unless that would be more than requestsMax of them.
+	// Requests are remembered for requestMillis, or until there are requestsKept newer ones.
 	requestMillis = 10 * 60_000
-	requestsMax   = 1_000_000
+	requestsKept  = 1_000_000
 	// However many they are, they are remembered for retryMillis if the memory allows. That covers
 	// the 20 s for which a node repeats a write, and the 10 s by which its id's revision may be older.
 	retryMillis = 30_000
@@ -141,14 +141,14 @@ func (t *requestTable) dueFloor(clock int64, quota Quota) int64 {
 		return 0
 	}
 	aged := clock-t.at(0).clock > requestMillis+requestMillis/10
-	if !aged && t.count <= requestsMax {
+	if !aged && t.count <= requestsKept {
 		return 0
 	}
 	newerThan := func(millis int64) int {
 		return t.count - sort.Search(t.count, func(i int) bool { return clock-t.at(i).clock <= millis })
 	}
 	affordable := int(quota.MemoryBytes / requestsMemoryShare / receiptMemoryBytesMax)
-	keep := max(requestsMax-requestsMax/10, min(newerThan(retryMillis), affordable-affordable/10))
+	keep := max(requestsKept, min(newerThan(retryMillis), affordable-affordable/10))
 	if !aged && t.count <= keep+keep/9 {
 		return 0
 	}

@@ -97,11 +97,11 @@ func TestAForgottenRequestIsTooOldAndNeverAppliedAgain(t *testing.T) {
 
 func TestTheRequestsKeptAreBounded(t *testing.T) {
 	l := newLeader()
-	for i := range requestsMax + 1 {
+	for i := range requestsKept + requestsKept/9 + 1 {
 		l.requests.add(dedupRecord{nonce: l.newID(i).Nonce, revision: l.Revision(), wrote: true})
 		l.position.Revision++
 	}
-	if l.pass(0); l.requests.count > requestsMax || l.requests.count < requestsMax/2 {
+	if l.pass(0); l.requests.count != 1_000_000 {
 		t.Errorf("%d writes are remembered", l.requests.count)
 	}
 }
@@ -114,7 +114,7 @@ func TestAtAHighRateRequestsAreRememberedWhileTheyMayBeRepeatedIfTheMemoryAllows
 	}{
 		{Quota{MemoryBytes: 4 << 30}, 30_000 * perMilli, 34_000 * perMilli},
 		{Quota{MemoryBytes: 1_200_000 * 8 * receiptMemoryBytesMax}, 1_080_000, 1_200_000},
-		{Quota{MemoryBytes: 100 << 20}, 900_000, requestsMax},
+		{Quota{MemoryBytes: 100 << 20}, 1_000_000, 1_111_111},
 	} {
 		l := newLeader()
 		var ids []RequestID // one for each second
@@ -172,7 +172,7 @@ func TestEveryFieldOfAReceiptIsKeptHoweverFarItIsFromTheOneBefore(t *testing.T) 
 }
 
 func TestAFloodWithoutUsersIsBoundedAndThenForgotten(t *testing.T) {
-	const idle, grants = requestsMax / 2, requestsMax
+	const idle, grants = requestsKept / 2, requestsKept
 	l := newLeader()
 	for i := range idle + grants {
 		l.requests.add(dedupRecord{nonce: l.newID(i).Nonce, revision: l.Revision(), succeeded: i >= idle})
@@ -185,7 +185,7 @@ func TestAFloodWithoutUsersIsBoundedAndThenForgotten(t *testing.T) {
 		t.Errorf("a fence that cannot be kept got %+v", v)
 	}
 	l.propose(Proposal{Command: put("key", ""), ID: l.newID(-3)})
-	if l.pass(requestMillis + 1); l.requests.count > requestsMax {
+	if l.pass(requestMillis + 1); l.requests.count > requestsKept {
 		t.Errorf("a write did not let the floor pass the flood: %d are remembered", l.requests.count)
 	}
 }
@@ -218,7 +218,7 @@ func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 				r.nonce, r.owner, r.revision = as(c.owner, c.next).ID.Nonce, c.owner, l.Revision()
 				l.requests.add(r)
 			}
-			if l.requests.count > 2*requestsMax {
+			if l.requests.count > 2*requestsKept {
 				t.Fatalf("%s: nothing stops them", name)
 			}
 		}
@@ -363,7 +363,7 @@ func TestAUsersResolveCallsDoNotPushOutOthersWrites(t *testing.T) {
 		}
 		return v
 	}
-	for n := 1; n <= 2*requestsMax/10_000; n++ {
+	for n := 1; n <= 2*requestsKept/10_000; n++ {
 		flood(n)
 		l.do(put("key", ""))
 		l.pass(1)
