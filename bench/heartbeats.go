@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,12 +20,14 @@ import (
 const watchersPerConnection = 400
 
 type heartbeatsRun struct {
-	System  string       `json:"system"`
-	Rate    float64      `json:"writes_per_second"`
-	Usage   system.Usage `json:"usage"`
-	Periods []period     `json:"periods"`
-	Steady  *stretch     `json:"steady,omitempty"`
-	Kill    *stretch     `json:"kill,omitempty"`
+	System string       `json:"system"`
+	Rate   float64      `json:"writes_per_second"`
+	Usage  system.Usage `json:"usage"`
+	// Seconds has the writes that were confirmed in each.
+	Seconds []int64  `json:"seconds"`
+	Periods []period `json:"periods"`
+	Steady  *stretch `json:"steady,omitempty"`
+	Kill    *stretch `json:"kill,omitempty"`
 }
 
 // A period is the time from one compaction to the next.
@@ -133,7 +136,7 @@ func (h *heartbeats) compact(ctx context.Context, s *system.System, g *load.Gene
 	var compacted int64
 	for end := g.Now() + h.duration; g.Now() < end; {
 		began, before, revision := g.Now(), g.Confirmed(), g.Revision()
-		if err := wait.Sleep(ctx, min(h.period, end-began)); err != nil {
+		if err := r.countSeconds(ctx, g, min(h.period, end-began)); err != nil {
 			return err
 		}
 		p := period{Rate: float64(g.Confirmed()-before) / (g.Now() - began).Seconds()}
@@ -158,6 +161,19 @@ func (h *heartbeats) compact(ctx context.Context, s *system.System, g *load.Gene
 	return nil
 }
 
+// countSeconds waits so long, and notes the writes of each whole second.
+func (r *heartbeatsRun) countSeconds(ctx context.Context, g *load.Generator, d time.Duration) error {
+	end := g.Now() + d
+	for g.Now()+time.Second <= end {
+		before := g.Confirmed()
+		if err := wait.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		r.Seconds = append(r.Seconds, g.Confirmed()-before)
+	}
+	return wait.Sleep(ctx, end-g.Now())
+}
+
 func (r *heartbeatsRun) print() {
 	t := table{{r.System}}
 	var rates, backlogs, memories string
@@ -166,6 +182,9 @@ func (r *heartbeatsRun) print() {
 	}
 	t.addf("confirmed and delivered", "%.0f writes a second", r.Rate)
 	t.add("thousands a second, by period", rates)
+	if len(r.Seconds) > 0 {
+		t.addf("slowest second", "%d writes", slices.Min(r.Seconds))
+	}
 	if r.Usage.Bucket != nil {
 		t.add("seconds that the bucket is behind", backlogs)
 	}

@@ -83,6 +83,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [692](692-memory-follows-the-data.md) Memory follows the data
 - [523](523-what-bounds-the-rate.md) What bounds the rate of small writes
 - [630](630-a-shorter-step.md) A shorter step, and what still bounds small writes
+- [740](740-the-stall-was-the-emulators.md) The stall was the emulator's
 
 ## The archive, and memory
 

@@ -8,8 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/base/writeback"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
-	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
 // headroomBytes are left free. That is more than the caches leave for the log, so that they need not shrink.
@@ -87,7 +87,7 @@ func (s *Spool) Add(piece []byte) error {
 			return err
 		}
 		_, err := s.file.Write(piece)
-		values.WriteBack(s.file, offset, int64(len(piece))) // or the log's syncs would wait behind gigabytes
+		writeback.Start(s.file, offset, int64(len(piece))) // or the log's syncs would wait behind gigabytes
 		return err
 	})
 }

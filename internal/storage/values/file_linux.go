@@ -39,14 +39,3 @@ func readNoWait(f *os.File, b []byte, offset int64) error {
 	}
 	return err
 }
-
-// WriteBack starts writing a range to the disk, and waits for what precedes it. A length of 0
-// means the rest of the file. This is no sync: it leaves out the metadata and the disk's own cache.
-func WriteBack(f *os.File, offset, length int64) {
-	_ = withDescriptor(f, func(fd int) {
-		_ = unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
-		if offset > 0 {
-			_ = unix.SyncFileRange(fd, 0, offset, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-		}
-	})
-}

@@ -10,6 +10,3 @@ func stopReadAhead(*os.File) {}
 
 // readNoWait finds nothing, since only Linux can read on condition that it need not wait.
 func readNoWait(*os.File, []byte, int64) error { return errWouldWait }
-
-// WriteBack does nothing.
-func WriteBack(*os.File, int64, int64) {}

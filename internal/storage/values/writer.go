@@ -7,14 +7,14 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/writeback"
 )
 
 const (
 	// Every record starts within segmentBytes. A segment's last may end beyond.
 	segmentBytes = 16 << 20
-	// pieceBytes is how much is written at a time, and two pieces are the most that one
-	// writer has in the disk's queue, ahead of a sync of the local log.
-	pieceBytes = 256 << 10
+	pieceBytes   = writeback.PieceBytes
 	// drainInterval is how long less than a piece waits in memory.
 	drainInterval = 100 * time.Millisecond
 	// A listing is a key, an offset and a length in a segment's list file.
@@ -170,7 +170,7 @@ func (w *writer) write() (err error) {
 		offset += w.lengths[i]
 	}
 	s.diskBytes.Add(int64(len(w.records) + len(listings)))
-	if err := writeThrough(w.file, w.records, start); err != nil {
+	if err := writeback.WriteAt(w.file, w.records, start); err != nil {
 		return err
 	}
 	if _, err := w.list.Write(listings); err != nil {
@@ -184,30 +184,14 @@ func (w *writer) write() (err error) {
 	return nil
 }
 
-// writeThrough hands each piece to the disk as it is completed. Left to itself, the kernel would
-// gather hundreds of megabytes and write them at once, and the local log's syncs would wait.
-func writeThrough(f *os.File, b []byte, at int64) error {
-	for len(b) > 0 {
-		n, err := f.WriteAt(b[:min(int64(len(b)), pieceBytes-at%pieceBytes)], at)
-		if err != nil {
-			return err
-		}
-		at, b = at+int64(n), b[n:]
-		if at%pieceBytes == 0 {
-			WriteBack(f, at-pieceBytes, pieceBytes)
-		}
-	}
-	return nil
-}
-
 // seal ends the present segment, if there is one.
 func (w *writer) seal() {
 	s := w.segment
 	if s == nil {
 		return
 	}
-	WriteBack(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
-	WriteBack(w.list, 0, 0)
+	writeback.Start(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
+	writeback.Start(w.list, 0, 0)
 	_ = w.list.Close()
 	s.release(w.file)
 	w.segment, w.file, w.list = nil, nil, nil

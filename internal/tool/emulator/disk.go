@@ -29,8 +29,9 @@ const uploadsDir = "_uploads"
 // An object changes by one rename or unlink, so at every instant the directory
 // is a valid bucket. Nothing is synced: it survives the process, not the machine.
 type disk struct {
-	dir  string
-	lock *os.File // the directory itself, locked against other emulators
+	dir     string
+	lock    *os.File // the directory itself, locked against other emulators
+	trickle *trickle
 
 	// mu makes a check and its rename one step, and keeps a listing from
 	// overlapping a change. Gets need no lock: a file is never written again.
@@ -46,6 +47,7 @@ func openDisk(dir string) (*disk, error) {
 	if d.lock, err = os.Open(dir); err != nil {
 		return nil, err
 	}
+	d.trickle = startTrickle(unwrittenBytesMax)
 	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		d.close()
 		return nil, fmt.Errorf("lock %s: is another emulator using it? %w", dir, err)
@@ -58,7 +60,10 @@ func openDisk(dir string) (*disk, error) {
 	return d, nil
 }
 
-func (d *disk) close() { d.lock.Close() }
+func (d *disk) close() {
+	d.trickle.stop()
+	d.lock.Close()
+}
 
 func (d *disk) createBucket(name string) error {
 	return os.MkdirAll(filepath.Join(d.dir, name), 0o700)
@@ -154,6 +159,7 @@ func (d *disk) commit(u *upload, bucketName, key string, cond bucket.Condition) 
 		return err
 	}
 	u.path = ""
+	d.trickle.add(d.path(bucketName, key), u.bytes)
 	return nil
 }
 

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package writeback
+
+import "os"
+
+// Start does nothing.
+func Start(*os.File, int64, int64) {}
