@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
 )
 
@@ -68,12 +69,12 @@ func (g *Generator) Burst(ctx context.Context, d time.Duration) (Latency, error)
 
 // contend tries once to replace all of q, if it is still at base.
 func (g *Generator) contend(q *quota, base int64, attempt int) error {
-	request := &pb.TxnRequest{Failure: []*pb.RequestOp{get(q.span.Prefix, q.span.RangeEnd())}}
+	request := &pb.TxnRequest{Failure: []*pb.RequestOp{wire.Get(q.span.Prefix, q.span.RangeEnd())}}
 	value := fmt.Appendf(nil, "%0*d", quotaKeyBytes, attempt)
 	for i := range keysPerQuota {
 		key := fmt.Appendf(nil, "%s%02d", q.span.Prefix, i)
-		request.Compare = append(request.Compare, isAt(key, base))
-		request.Success = append(request.Success, put(key, value))
+		request.Compare = append(request.Compare, wire.IsAt(key, base))
+		request.Success = append(request.Success, wire.Put(key, value))
 	}
 	var r pb.TxnResponse
 	if err := g.call(pb.KV_Txn_FullMethodName, request, &r, g.AttemptTimeout); err != nil {
@@ -86,7 +87,7 @@ func (g *Generator) contend(q *quota, base int64, attempt int) error {
 		}
 		return nil
 	}
-	found := fetched(&r)
+	found := wire.Fetched(&r)
 	if len(found) != keysPerQuota || found[0].ModRevision <= base {
 		return fmt.Errorf("comparing %q with revision %d failed, but no newer values came back", q.span.Prefix, base)
 	}

@@ -41,30 +41,43 @@ type Client struct {
 // for a dead node would wait its turn to dial, and at a high rate that line would only grow.
 const redialPause = 100 * time.Millisecond
 
-// Invoke implements grpc.ClientConnInterface. It ignores the options, and dials if it must.
+// Invoke implements grpc.ClientConnInterface. It ignores the options.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	l, err := c.connect(ctx)
+	deadline, _ := ctx.Deadline()
+	return c.InvokeUntil(ctx, deadline, method, request, response)
+}
+
+// InvokeUntil is Invoke with a deadline, unless that is zero, which costs less than a context's. It dials if it must.
+func (c *Client) InvokeUntil(ctx context.Context, deadline time.Time, method string, request, response any) error {
+	l, err := c.connect(ctx, deadline)
 	if err != nil {
 		return err
 	}
 	u := unaries.Get().(*unary)
-	defer u.free()
-	if u.request, err = (proto.MarshalOptions{}).MarshalAppend(append(u.request[:0], make([]byte, prefixBytes)...), request.(proto.Message)); err != nil {
+	u.link, u.request = l, append(u.request[:0], make([]byte, prefixBytes)...)
+	swap, swaps := request.(*Swap)
+	if swaps {
+		u.request = swap.append(u.request)
+	} else if u.request, err = (proto.MarshalOptions{}).MarshalAppend(u.request, request.(proto.Message)); err != nil {
 		return err
 	}
 	binary.BigEndian.PutUint32(u.request[1:], uint32(len(u.request)-prefixBytes))
-	l.send(ctx, method, u)
-	select {
-	case err = <-u.done:
-	case <-ctx.Done():
-		l.abandon(u, status.FromContextError(ctx.Err()).Err())
-		err = <-u.done
+	stop := func() bool { return true }
+	if ctx.Done() != nil {
+		stop = context.AfterFunc(ctx, func() { u.abandon(ctx.Err()) })
 	}
-	if err != nil {
+	l.send(deadline, method, u)
+	err = <-u.done
+	if stop() && (deadline.IsZero() || u.timeout.Stop()) { // or one of them may yet abandon u's next call
+		defer u.free()
+	}
+	switch {
+	case err != nil:
 		return err
-	}
-	if u.response.Len() < prefixBytes {
+	case u.response.Len() < prefixBytes:
 		return status.Error(codes.Internal, "the call ended with no response")
+	case swaps:
+		return swap.parse(u.response.Bytes()[prefixBytes:])
 	}
 	return proto.Unmarshal(u.response.Bytes()[prefixBytes:], response.(proto.Message))
 }
@@ -84,7 +97,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func (c *Client) connect(ctx context.Context) (*link, error) {
+func (c *Client) connect(ctx context.Context, deadline time.Time) (*link, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.link != nil {
@@ -97,7 +110,7 @@ func (c *Client) connect(ctx context.Context) (*link, error) {
 	if time.Now().Before(c.redialAt) {
 		return nil, c.failure
 	}
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.Address)
+	conn, err := (&net.Dialer{Timeout: dialTimeout, Deadline: deadline}).DialContext(ctx, "tcp", c.Address)
 	if err != nil {
 		c.failure, c.redialAt = status.Error(codes.Unavailable, err.Error()), time.Now().Add(redialPause)
 		return nil, c.failure
@@ -108,17 +121,21 @@ func (c *Client) connect(ctx context.Context) (*link, error) {
 
 // A unary is one call. Whoever takes it out of its link's map sends its outcome on done.
 type unary struct {
-	id       uint32
-	request  []byte
-	response *bytes.Buffer // is small, or borrowed
-	small    bytes.Buffer
-	window   int // what the server has added to the stream's initial window, less what was sent
-	done     chan error
+	id        uint32
+	request   []byte
+	response  *bytes.Buffer // is small, or borrowed
+	small     bytes.Buffer
+	window    int // what the server has added to the stream's initial window, less what was sent
+	done      chan error
+	link      *link
+	timeout   *time.Timer
+	abandoned error // or nil. Its link's lock guards it
 }
 
 var unaries = sync.Pool{New: func() any {
 	u := &unary{done: make(chan error, 1)}
-	u.response = &u.small
+	u.response, u.timeout = &u.small, time.AfterFunc(math.MaxInt64, func() { u.abandon(context.DeadlineExceeded) })
+	u.timeout.Stop()
 	return u
 }}
 
@@ -177,12 +194,12 @@ func newLink(conn net.Conn, authority string) *link {
 	return l
 }
 
-func (l *link) send(ctx context.Context, method string, u *unary) {
+func (l *link) send(deadline time.Time, method string, u *unary) {
 	defer wait.Wake(l.pending)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if u.id = 0; l.failure != nil {
-		u.done <- l.failure
+	if err := cmp.Or(u.abandoned, l.failure); err != nil {
+		u.done <- err
 		return
 	}
 	l.lastID = l.lastID + 1 | 1
@@ -192,14 +209,17 @@ func (l *link) send(ctx context.Context, method string, u *unary) {
 	for _, h := range requestHeaders(method, l.authority) {
 		_ = l.encoder.WriteField(h)
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		_ = l.encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: timeoutHeader(time.Until(deadline))})
+	if !deadline.IsZero() {
+		left := time.Until(deadline)
+		u.timeout.Reset(left)
+		_ = l.encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: timeoutHeader(left)})
 	}
 	_ = l.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: u.id, BlockFragment: l.block.Bytes(), EndHeaders: true})
-	for rest := u.request; len(rest) > 0 && l.calls[u.id] == u && ctx.Err() == nil; {
+	for rest := u.request; len(rest) > 0 && l.calls[u.id] == u; {
 		n := min(len(rest), frameBytesMax, l.window, l.initialWindow+u.window)
 		if n <= 0 {
-			l.awaitWindow(ctx)
+			wait.Wake(l.pending)
+			l.widened.Wait()
 			continue
 		}
 		_ = l.framer.WriteData(u.id, n == len(rest), rest[:n])
@@ -215,23 +235,16 @@ func timeoutHeader(d time.Duration) string {
 	return strconv.FormatInt(d.Milliseconds(), 10) + "m"
 }
 
-func (l *link) awaitWindow(ctx context.Context) {
-	wait.Wake(l.pending)
-	defer context.AfterFunc(ctx, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.widened.Broadcast()
-	})()
-	l.widened.Wait()
-}
-
-func (l *link) abandon(u *unary, err error) {
+// abandon ends a call, or keeps it from beginning, with a context's error.
+func (u *unary) abandon(cause error) {
+	l := u.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	u.abandoned = status.FromContextError(cause).Err()
 	if l.calls[u.id] == u {
 		_ = l.framer.WriteRSTStream(u.id, http2.ErrCodeCancel)
 		wait.Wake(l.pending)
-		l.finish(u.id, err)
+		l.finish(u.id, u.abandoned)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestADeadNodeIsDialledOnlyOnceInEachPause(t *testing.T) {
 	c := &Client{Address: "127.0.0.1:0"}
 	defer c.Close()
 	began := time.Now()
-	if _, err := c.connect(t.Context()); status.Code(err) != codes.Unavailable {
+	if _, err := c.connect(t.Context(), time.Time{}); status.Code(err) != codes.Unavailable {
 		t.Fatalf("a dial that must fail returned %v", err)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -23,7 +23,7 @@ func TestADeadNodeIsDialledOnlyOnceInEachPause(t *testing.T) {
 	defer listener.Close()
 	c.Address = listener.Addr().String()
 	for range time.Tick(time.Millisecond) {
-		if _, err := c.connect(t.Context()); err == nil {
+		if _, err := c.connect(t.Context(), time.Time{}); err == nil {
 			break
 		}
 	}
