@@ -22,6 +22,9 @@ type Door struct {
 	// Voterless, if not nil, reports whether each commit waits for the bucket. The door is then wide open: a long queue only shows that
 	// a put is slow, and a put takes all that waits. So a limit would lower the rate, and that the limit. The backlog bounds the queue.
 	Voterless func() bool
+	// Unsent, if not nil, returns how many writes have left the door, and wait for their clients to take the responses. They are part of
+	// the queue. But they take no place from others, or a client that has stopped would keep the door shut: give less room to their own.
+	Unsent func() int64
 
 	underWay atomic.Int64
 	limit    atomic.Int64 // on underWay, or 0 while the door is wide open
@@ -141,7 +144,11 @@ func (d *Door) look(stopped bool, commitTook time.Duration) {
 // queueGrows reports whether the queue is too long, and has grown by an eighth since. It
 // is measured only when it has just moved, since commits through the bucket come in lumps.
 func (d *Door) queueGrows(stopped, moved bool, lately int64) bool {
-	switch underWay := d.underWay.Load(); {
+	underWay := d.underWay.Load()
+	if d.Unsent != nil {
+		underWay += d.Unsent()
+	}
+	switch {
 	case stopped:
 		d.shortest, d.judgeAt = 0, d.looks+restartLooks
 	case underWay <= max(lately, PatientWritesMax):

@@ -64,7 +64,8 @@ type Ledger struct {
 	refused   [resources]atomic.Int64
 	queues    queues
 
-	overdrafts atomic.Int64 // bytes: see Room
+	overdrafts   atomic.Int64 // bytes: see Room
+	unsentWrites atomic.Int64
 
 	users sync.Map // of *Account, by name
 
@@ -81,6 +82,7 @@ type Account struct {
 	queues       queues
 	writes       atomic.Int64
 	costlyWrites atomic.Int64
+	unsentWrites atomic.Int64
 	responses    responses
 }
 

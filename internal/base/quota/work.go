@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -111,3 +112,27 @@ func (a *Account) AddWrites(n int64) int64 { return a.writes.Add(n) }
 
 // AddCostlyWrites is AddWrites for those that queue.
 func (a *Account) AddCostlyWrites(n int64) int64 { return a.costlyWrites.Add(n) }
+
+// A response that has waited for unsentTimeMax shows a client that has stopped, and no longer an overload.
+const unsentTimeMax = 5 * time.Second
+
+// CountUnsentWrite counts a write that is decided, and whose response waits for its client to make room.
+func (a *Account) CountUnsentWrite() (sent func()) {
+	add := func(n int64) {
+		a.unsentWrites.Add(n)
+		a.ledger.unsentWrites.Add(n)
+	}
+	add(1)
+	expiry := time.AfterFunc(unsentTimeMax, func() { add(-1) })
+	return func() {
+		if expiry.Stop() {
+			add(-1)
+		}
+	}
+}
+
+// UnsentWrites returns how many of those a has.
+func (a *Account) UnsentWrites() int64 { return a.unsentWrites.Load() }
+
+// UnsentWrites returns how many of those there are in all.
+func (l *Ledger) UnsentWrites() int64 { return l.unsentWrites.Load() }

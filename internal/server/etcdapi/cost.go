@@ -132,14 +132,19 @@ func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
 // takeCheapWrite counts a cheap write as under way, unless its client or the node has too many.
 func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units int64) (taken bool) {
 	own := account.AddWrites(units)
-	if taken = own <= cheapWritesMax && s.door.Enter(roomFor(p, own <= modestWritesMax)); !taken {
+	if taken = own <= cheapWritesMax && s.door.Enter(roomFor(account, p, isModest(account, 0, false))); !taken {
 		account.AddWrites(-units)
 	}
 	return taken
 }
 
+// isModest reports whether a client is not the cause of an overload, even with so many more units of cheap writes. Its costly writes count only against another such.
+func isModest(a *quota.Account, more int64, costly bool) bool {
+	return a.AddWrites(0)+a.UnsentWrites()*(writeUnits+1)+more <= modestWritesMax && (!costly || a.AddCostlyWrites(0) < modestCostlyMax)
+}
+
 // roomFor returns how far beyond the door's limit a write is let in.
-func roomFor(p *store.Proposal, modest bool) int64 {
+func roomFor(a *quota.Account, p *store.Proposal, modest bool) int64 {
 	switch {
 	case modest && p.Caller.Name != "":
 		return math.MaxInt64
@@ -148,7 +153,7 @@ func roomFor(p *store.Proposal, modest bool) int64 {
 	case modest:
 		return unnamedResubmitsMax
 	}
-	return 0
+	return -a.UnsentWrites()
 }
 
 // endCheapWrite undoes takeCheapWrite for a write that has that outcome.
@@ -160,22 +165,25 @@ func (s *Server) endCheapWrite(account *quota.Account, units int64, v store.Resu
 // submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
 func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Result, err error) {
 	units, cheap := s.unitsOf(&p.Command)
-	switch {
-	case units == 0:
+	if units == 0 {
 		return s.backend.Submit(ctx, p)
-	case cheap && !s.takeCheapWrite(frontend.AccountOf(ctx), &p, units):
+	}
+	account := frontend.AccountOf(ctx)
+	switch {
+	case cheap && !s.takeCheapWrite(account, &p, units):
 		return store.Result{Refusal: store.Overloaded}, nil
 	case cheap:
-		defer func() { s.endCheapWrite(frontend.AccountOf(ctx), units, v, err) }()
+		defer func() { s.endCheapWrite(account, units, v, err) }()
 		return s.submitThroughFlood(ctx, p)
 	}
-	modest := frontend.AccountOf(ctx).AddCostlyWrites(units)-units < modestCostlyMax && frontend.AccountOf(ctx).AddWrites(0) < modestWritesMax
-	defer frontend.AccountOf(ctx).AddCostlyWrites(-units)
-	if !s.door.Enter(roomFor(&p, modest)) {
+	modest := isModest(account, 1, true)
+	account.AddCostlyWrites(units)
+	defer account.AddCostlyWrites(-units)
+	if !s.door.Enter(roomFor(account, &p, modest)) {
 		return store.Result{Refusal: store.Overloaded}, nil
 	}
 	defer func() { s.leaveDoor(v, err) }()
-	late := frontend.AccountOf(ctx).Do(ctx, quota.Writing, units, func() error {
+	late := account.Do(ctx, quota.Writing, units, func() error {
 		v, err = s.submitThroughFlood(ctx, p)
 		return nil
 	})

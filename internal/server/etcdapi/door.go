@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"context"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +13,7 @@ import (
 
 func (s *Server) tendDoor() {
 	s.door.Voterless = func() bool { return s.backend.Cluster().Voterless }
+	s.door.Unsent = s.UnsentWrites
 	s.door.Tend(s.running, s.options.Logger, func() (bool, time.Duration) {
 		_, stopped := s.options.Trouble()
 		c := s.backend.Cluster()
@@ -29,36 +29,45 @@ func (s *Server) leaveDoor(v store.Result, err error) {
 	s.door.Leave(err == nil && !turnedAway(v, err))
 }
 
-// refuseUnread refuses a call that takeCheapWrite would, if that shows without decoding it. It reports whether it has.
-func (s *Server) refuseUnread(ctx context.Context, rpc *grpcserver.Call) bool {
-	if !s.door.IsFull(0) || rpc.Account().AddWrites(0) < modestWritesMax || !IsNewPut(ctx, rpc) {
-		return false
+// screen refuses a put that takeCheapWrite or submitInTurn would, from its first bytes.
+func (s *Server) screen(rpc *grpcserver.Call, head []byte, size int) error {
+	rpc.IsWrite = IsPut(rpc, head)
+	if a := rpc.Account(); !rpc.IsWrite || !s.door.IsFull(-a.UnsentWrites()) || isModest(a, 1, size/bytesPerUnit > cheapMax) || !IsNew(rpc) {
+		return nil
 	}
 	s.door.NoteRefusal()
-	rpc.Refuse(refusalErrors[store.Overloaded])
-	return true
+	return refusalErrors[store.Overloaded]
 }
 
-// IsNewPut reports whether a call that is being begun is a put, or a transaction that starts with one, and is no repeat.
-func IsNewPut(ctx context.Context, rpc *grpcserver.Call) bool {
+// IsPut reports whether a request that begins with head is a put, or a transaction that starts with one.
+func IsPut(rpc *grpcserver.Call, head []byte) bool {
 	const successField, putField = 2, 2 // of a TxnRequest, and of a RequestOp
-	puts := rpc.Method() == pb.KV_Put_FullMethodName ||
-		rpc.Method() == pb.KV_Txn_FullMethodName && firstField(firstField(rpc.Request(), successField), putField) != nil
-	_, repeat, err := requestid.Attached(ctx)
-	return puts && !repeat && err == nil
+	return rpc.Method() == pb.KV_Put_FullMethodName ||
+		rpc.Method() == pb.KV_Txn_FullMethodName && firstField(firstField(head, successField), putField) != nil
 }
 
-// firstField returns a message's first field of that number, or nil unless it and all before it are messages.
-func firstField(encoded []byte, wanted protowire.Number) []byte {
+// IsNew reports whether a call is no repeat, so that to refuse it says that it is not applied.
+func IsNew(rpc *grpcserver.Call) bool {
+	_, repeat, err := requestid.Attached(rpc.Hurried())
+	return !repeat && err == nil
+}
+
+// firstField returns what has come of a message's first field of that number, or nil unless it and all before it are messages.
+func firstField(head []byte, wanted protowire.Number) []byte {
 	for {
-		number, kind, tagBytes := protowire.ConsumeTag(encoded)
+		number, kind, tagBytes := protowire.ConsumeTag(head)
 		if tagBytes < 0 || kind != protowire.BytesType {
 			return nil
 		}
-		field, fieldBytes := protowire.ConsumeBytes(encoded[tagBytes:])
-		if fieldBytes < 0 || number == wanted {
+		size, sizeBytes := protowire.ConsumeVarint(head[tagBytes:])
+		if sizeBytes < 0 {
+			return nil
+		}
+		head = head[tagBytes+sizeBytes:]
+		field := head[:min(size, uint64(len(head)))]
+		if number == wanted {
 			return field
 		}
-		encoded = encoded[tagBytes+fieldBytes:]
+		head = head[len(field):]
 	}
 }

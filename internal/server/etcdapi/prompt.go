@@ -72,9 +72,6 @@ type promptWrite struct {
 }
 
 func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time) *promptWrite {
-	if s.refuseUnread(ctx, rpc) {
-		return nil
-	}
 	w := &promptWrite{server: s, trip: trip{rpc: rpc, began: now}}
 	if !w.prepare(ctx) || s.allow(ctx, &w.write) != nil {
 		return nil

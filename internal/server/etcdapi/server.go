@@ -154,7 +154,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	healthpb.RegisterHealthServer(s, s.health)
 	s.RegisterService(&resolveService, s)
 	s.RegisterService(&importService, s)
-	s.Prompt(s.begin, promptMethods...)
+	s.Prompt(s.screen, s.begin, promptMethods...)
 	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
 		s.batcher.OnFinished(tripsFinished)
 	}

@@ -83,8 +83,8 @@ func (s *Frontend) Intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServ
 func (s *Frontend) Running() context.Context { return s.running }
 
 // Prompt is grpcserver.Server.Prompt.
-func (s *Frontend) Prompt(begin func([]*grpcserver.Call), paths ...string) {
-	s.grpc.Prompt(begin, paths...)
+func (s *Frontend) Prompt(screen grpcserver.Screen, begin func([]*grpcserver.Call), paths ...string) {
+	s.grpc.Prompt(screen, begin, paths...)
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede Serve.
@@ -105,6 +105,9 @@ func (s *Frontend) Stop(ctx context.Context) {
 	}
 	servers.Wait()
 }
+
+// UnsentWrites is for a quota.Door.
+func (s *Frontend) UnsentWrites() int64 { return s.connections.ledger.UnsentWrites() }
 
 // Usage returns what clients hold, and how often they have been refused more.
 func (s *Frontend) Usage() []quota.Usage {

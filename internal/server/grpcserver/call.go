@@ -36,12 +36,15 @@ type Call struct {
 	began     time.Duration // the server's age then
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
+	// IsWrite is a Screen's to set. The call then counts among its account's unsent writes while its response waits for room.
+	IsWrite bool
 
 	room     atomic.Pointer[quota.Room] // see Keep
 	finished atomic.Bool                // its handler has returned, and its response is written
 
 	// These are for a prompt method: see prompt.go.
 	request       *buffer // while it is being begun
+	screened      bool    // its request, or a frame's worth of it, has passed the Screen
 	pending       Pending
 	refusedWith   error // see Refuse
 	overdueAt     time.Time

@@ -188,7 +188,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		c.crowded.Store(true)
 	}
 	c.handlers.Add(1)
-	if call.method.prompt && !call.account.Anonymous() {
+	if call.isPrompt() {
 		c.unbegun = append(c.unbegun, call)
 	} else {
 		c.server.start(call)

@@ -25,7 +25,7 @@ const (
 	// Most of what a lone refusal costs is the read and the write. So a reader that has refused fewer than refusedAtOnce lets more arrive for refusalPause.
 	refusedAtOnce = 64
 	refusalPause  = 5 * time.Millisecond
-	// requestGrace is how long a call waits without a goroutine for a request that did not come with its headers.
+	// requestGrace is how long a call waits without a goroutine for a small request that did not come whole with its headers.
 	requestGrace = 100 * time.Millisecond
 	// A connection looks for suspended calls that are overdue no more often than
 	// this allows, which is about ten times what the look costs.
@@ -45,14 +45,20 @@ type Pending interface {
 // Encoded is a response that needs no encoding.
 type Encoded []byte
 
-// Prompt has calls of these unary methods offered to begin before their handlers, unless their accounts are anonymous.
+// A Screen is shown as much of a request as has come, however large that is, and may be again when there is more. Its error ends the
+// call, mostly before that has cost a goroutine, and tells the client to keep the rest. It must not wait.
+type Screen func(call *Call, head []byte, size int) error
+
+// Prompt has calls of these unary methods pass screen, and be offered to begin before their handlers, unless their accounts are anonymous.
 // begin must not wait, nor keep the slice. Prompt follows the methods' RegisterService, and is called once.
-func (s *Server) Prompt(begin func([]*Call), paths ...string) {
-	s.begin = begin
+func (s *Server) Prompt(screen Screen, begin func([]*Call), paths ...string) {
+	s.screen, s.begin = screen, begin
 	for _, path := range paths {
 		s.methods[path].prompt = true
 	}
 }
+
+func (c *Call) isPrompt() bool { return c.method.prompt && !c.account.Anonymous() }
 
 // Request returns the encoded request of a call that is being begun. Its memory is used again afterwards.
 func (c *Call) Request() []byte { return c.request.bytes }
@@ -91,52 +97,80 @@ func (c *conn) beginCalls() {
 		return
 	}
 	c.mu.Lock()
+	defer c.mu.Unlock()
+	refusedBefore := c.refused
 	for _, call := range c.unbegun {
-		switch {
-		case call.ended || call.refusal != nil:
-			c.server.start(call)
-		case len(call.inbox) == 1 && call.inbox[0].len() <= frameBytesMax:
-			call.request, c.offered = call.inbox[0], append(c.offered, call)
-		case call.overdueAt.IsZero() && len(call.inbox) == 0 && call.prefixed == 0 && !call.halfClosed:
-			call.overdueAt = time.Now().Add(requestGrace)
+		c.sortOut(call)
+	}
+	clear(c.unbegun)
+	if c.unbegun = c.unbegun[:0]; len(c.offered) > 0 {
+		c.mu.Unlock()
+		c.server.begin(c.offered)
+		c.mu.Lock()
+	}
+	for _, call := range c.offered {
+		switch call.request = nil; {
+		case call.pending != nil: // which Resume may have, and may have refused
+			call.dropRequest()
 			c.suspend(call)
+		case call.refusedWith != nil:
+			c.refuse(call, call.refusedWith)
 		default:
 			c.server.start(call)
 		}
 	}
-	c.mu.Unlock()
-	clear(c.unbegun)
-	if c.unbegun = c.unbegun[:0]; len(c.offered) == 0 {
+	clear(c.offered)
+	if c.offered = c.offered[:0]; c.refused > refusedBefore {
+		c.flush()
+	}
+}
+
+// sortOut refuses a call, offers it, leaves it to wait for the rest of its request, or gives it a goroutine. It needs the lock.
+func (c *conn) sortOut(call *Call) {
+	if call.ended || call.refusal != nil {
+		c.server.start(call)
 		return
 	}
-
-	c.server.begin(c.offered)
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	refused, now := 0, c.server.age()
-	for _, call := range c.offered {
-		if call.pending == nil && call.refusedWith == nil {
-			call.request = nil
-			c.server.start(call)
-			continue
-		}
-		call.request.free()
-		call.request, call.inbox = nil, slices.Delete(call.inbox, 0, 1)
-		if call.pending != nil { // which Resume may have, and may have refused
-			c.suspend(call)
-		} else {
-			call.finish(call.refusedWith, now)
-			refused++
-		}
+	head, size := call.partial, call.partial.len()+call.missing
+	if len(call.inbox) > 0 {
+		head, size = call.inbox[0], call.inbox[0].len()
 	}
-	if refused > 0 {
-		c.flush()
-		c.handlers.Add(-refused)
-		c.refused += refused
+	if head != nil {
+		if err := c.server.screen(call, head.bytes, size); err != nil {
+			c.refuse(call, err)
+			return
+		}
+		call.screened = head.len() >= min(size, frameBytesMax-prefixBytes)
 	}
-	clear(c.offered)
-	c.offered = c.offered[:0]
+	switch small := size <= frameBytesMax; {
+	case small && len(call.inbox) == 1:
+		call.request, c.offered = head, append(c.offered, call)
+	case small && len(call.inbox) == 0 && !call.halfClosed:
+		if call.overdueAt.IsZero() {
+			call.overdueAt = time.Now().Add(requestGrace)
+		}
+		c.suspend(call)
+	default:
+		c.server.start(call)
+	}
+}
+
+// refuse ends a call that has no goroutine. It is the reader's, and needs the lock.
+func (c *conn) refuse(call *Call, err error) {
+	call.dropRequest()
+	call.finish(err, c.server.age())
+	c.handlers.Done()
+	c.refused++
+}
+
+func (c *Call) dropRequest() {
+	if len(c.inbox) > 0 {
+		c.inbox[0].free()
+		c.inbox = slices.Delete(c.inbox, 0, 1)
+	} else {
+		c.partial.free()
+		c.partial = nil
+	}
 }
 
 // suspend leaves a call without a goroutine until it is resumed or interrupted. It needs the lock.

@@ -187,6 +187,11 @@ func (c *Call) RecvMsg(m any) error {
 		return err
 	}
 	defer message.free()
+	if c.isPrompt() && !c.screened { // its first bytes came after it had been given a goroutine
+		if err := c.conn.server.screen(c, message.bytes, message.len()); err != nil {
+			return err
+		}
+	}
 	if message.len() < QueuedBytesMin {
 		return decode(message, m)
 	}

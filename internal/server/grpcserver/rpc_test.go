@@ -35,6 +35,7 @@ type message = wrapperspb.BytesValue
 
 // A service is the handlers of one test. A nil one echoes.
 type service struct {
+	screen grpcserver.Screen
 	unary  func(context.Context, *message) (*message, error)
 	stream func(*grpcserver.Call) error
 	begin  func([]*grpcserver.Call) // if not nil, makes the unary method prompt
@@ -83,6 +84,9 @@ func newFixture(t testing.TB, s service) fixture {
 	if s.unary == nil {
 		s.unary = func(_ context.Context, m *message) (*message, error) { return m, nil }
 	}
+	if s.screen == nil {
+		s.screen = func(*grpcserver.Call, []byte, int) error { return nil }
+	}
 	if s.stream == nil {
 		s.stream = echoStream
 	}
@@ -102,7 +106,7 @@ func newFixture(t testing.TB, s service) fixture {
 	})
 	f.RegisterService(s.describe(), nil)
 	if s.begin != nil {
-		f.Prompt(s.begin, unaryPath)
+		f.Prompt(s.screen, s.begin, unaryPath)
 	}
 	t.Cleanup(func() {
 		now, cancel := context.WithCancel(context.Background())

@@ -134,6 +134,9 @@ func (c *Call) write(m outgoing) error {
 	defer c.conn.mu.Unlock()
 	c.blocked = true // is seen only while the lock is let go
 	defer func() { c.blocked = false }()
+	if c.IsWrite && !c.mayPass(m.left) {
+		defer c.account.CountUnsentWrite()()
+	}
 	for m.left > 0 {
 		if err := c.awaitRoom(m.left); err != nil {
 			return err

@@ -54,6 +54,7 @@ type Server struct {
 	options Options
 	methods map[string]*method // by path
 	begin   func([]*Call)      // see Prompt
+	screen  Screen
 	born    time.Time
 
 	strangers *rate.Limiter // see pacing

@@ -1,14 +1,17 @@
 package proxy
 
 import (
-	"context"
 	"hash/maphash"
 	"math"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
 // nodeTime is what a write may take at an overloaded node. The proxy's door is for its own
@@ -25,20 +28,41 @@ type door struct {
 
 var callerSeed = maphash.MakeSeed()
 
-// enter returns the count to give to leave, or nil if a put with that outgoing context is refused.
-func (d *door) enter(ctx context.Context, address *quota.Account) *atomic.Int32 {
-	caller, room := maphash.Comparable(callerSeed, address), int64(quota.PatientWritesMax)
-	if token := failover.TokenOf(ctx); token != "" {
-		caller, room = maphash.String(callerSeed, token), math.MaxInt64
+// placeOf returns the count of the caller of a put, and how far beyond the limit that is let in.
+func (p *Proxy) placeOf(call *grpcserver.Call) (own *atomic.Int32, room int64) {
+	caller, room, unsent := maphash.Comparable(callerSeed, call.Account()), int64(quota.PatientWritesMax), call.Account().UnsentWrites()
+	ctx, _ := p.outgoing(call.Hurried())             // its handler reports the error
+	if token := failover.TokenOf(ctx); token != "" { // the address's unsent writes may be others'
+		caller, room, unsent = maphash.String(callerSeed, token), math.MaxInt64, 0
 	}
-	own := &d.byCaller[caller%uint64(len(d.byCaller))]
-	if own.Load() > modestWrites {
-		room = 0
+	own = &p.door.byCaller[caller%uint64(len(p.door.byCaller))]
+	if int64(own.Load())+unsent > modestWrites {
+		room = -unsent
 	}
-	if !d.Enter(room) {
+	return own, room
+}
+
+// screen is a grpcserver.Screen.
+func (p *Proxy) screen(call *grpcserver.Call, head []byte, _ int) error {
+	call.IsWrite = etcdapi.IsPut(call, head)
+	if !call.IsWrite || !p.door.IsFull(-call.Account().UnsentWrites()) {
 		return nil
 	}
+	if _, room := p.placeOf(call); !p.door.IsFull(room) || !etcdapi.IsNew(call) {
+		return nil
+	}
+	p.door.NoteRefusal()
+	return rpctypes.ErrGRPCRequestTooManyRequests
+}
+
+// enter counts a call that has passed the screen, if it is a put, and returns what to give to leave.
+func (p *Proxy) enter(call *grpcserver.Call) *atomic.Int32 {
+	if !call.IsWrite {
+		return nil
+	}
+	own, _ := p.placeOf(call)
 	own.Add(1)
+	p.door.Enter(math.MaxInt64)
 	return own
 }
 
@@ -51,6 +75,6 @@ func (d *door) leave(own *atomic.Int32, answered bool) {
 }
 
 func (p *Proxy) tendDoor() {
-	p.door.Voterless = p.cluster.Voterless
+	p.door.Voterless, p.door.Unsent = p.cluster.Voterless, p.frontend.UnsentWrites
 	p.door.Tend(p.running, p.monitor.logger, func() (bool, time.Duration) { return p.cluster.Waits(), nodeTime })
 }

@@ -61,7 +61,7 @@ func (p *Proxy) registerServices() {
 		ServiceName: requestid.Service,
 		Methods:     []grpc.MethodDesc{{MethodName: requestid.ResolveMethod, Handler: resolve.handleUnary}},
 	}, nil)
-	p.frontend.Prompt(p.begin, promptPaths...)
+	p.frontend.Prompt(p.screen, p.begin, promptPaths...)
 	p.frontend.ServeViews(p.monitor.view)
 }
 
@@ -95,6 +95,8 @@ func (m method) handleUnary(_ any, ctx context.Context, decode func(any) error, 
 	if err := decode(request); err != nil {
 		return nil, err
 	}
+	entered := m.enter(grpcserver.CallOf(ctx))
+	defer func() { m.door.leave(entered, ctx.Err() == nil) }()
 	return m.respond(ctx, request, intercept)
 }
 

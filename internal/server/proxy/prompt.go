@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/failover"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
@@ -44,18 +43,11 @@ func (p *Proxy) begin(calls []*grpcserver.Call) {
 		if deadline, ok := ctx.Deadline(); err != nil || ok && deadline.Before(now) {
 			continue
 		}
-		var entered *atomic.Int32
-		if etcdapi.IsNewPut(ctx, call) {
-			if entered = p.door.enter(ctx, call.Account()); entered == nil {
-				call.Refuse(rpctypes.ErrGRPCRequestTooManyRequests)
-				continue
-			}
-		}
-		c := &promptCall{method: m, request: m.request.New().Interface(), began: now, call: call, entered: entered}
+		c := &promptCall{method: m, request: m.request.New().Interface(), began: now, call: call}
 		if proto.Unmarshal(call.Request(), c.request) != nil {
-			p.door.leave(entered, false)
 			continue
 		}
+		c.entered = p.enter(call)
 		call.Suspend(c, failover.OverdueAt(now))
 		if !p.cluster.SendAhead(ctx, &c.ahead, m.path, c.request, call) {
 			unsent = append(unsent, call)
