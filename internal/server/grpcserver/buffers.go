@@ -65,14 +65,14 @@ func (b *buffer) len() int {
 // connections only watch, and say next to nothing.
 type growingReader struct {
 	from          io.Reader
-	beforeWaiting func(drained bool) // drained says that the last read had room for more
+	beforeWaiting func()
 	space, unread []byte
 	filled        bool
 }
 
 func (r *growingReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
-		r.beforeWaiting(!r.filled)
+		r.beforeWaiting()
 		if r.space == nil || r.filled && len(r.space) < readBytesMax {
 			r.space = make([]byte, max(readBytesMin, 4*len(r.space)))
 		}

@@ -39,7 +39,9 @@ const (
 	// Otherwise a node that is short of processors would leave its queue in the sockets, where nothing can refuse it.
 	turnMax = 5 * time.Millisecond
 	// One that has not emptied its socket for behindAfter has turns that are behindFactor times as long, and may start as many times the goroutines.
+	// So has one for behindFor after a refusal: what it refuses sooner costs no more, and its client's window updates wait behind that.
 	behindAfter  = 250 * time.Millisecond
+	behindFor    = time.Second
 	behindFactor = 8
 )
 
@@ -48,6 +50,7 @@ const (
 type pacing struct {
 	rest      time.Duration // that the reader owes
 	turnEnds  time.Time
+	refusedAt time.Time
 	fullSince time.Time // is zero unless the last read has left bytes in the socket
 
 	// A client is a stranger until it has made a call whose account is not anonymous.
@@ -111,8 +114,11 @@ func (p *pacing) afterFrame(s *Server) error {
 	return nil
 }
 
-// noteRead is told whether the last read has emptied the socket.
-func (p *pacing) noteRead(drained bool) {
+// noteRead is told whether the last read has emptied the socket, and whether any of its calls were refused.
+func (p *pacing) noteRead(drained, refused bool) {
+	if refused {
+		p.refusedAt = time.Now()
+	}
 	if drained {
 		p.fullSince = time.Time{}
 	} else if p.fullSince.IsZero() {
@@ -121,7 +127,7 @@ func (p *pacing) noteRead(drained bool) {
 }
 
 func (p *pacing) isBehind() bool {
-	return p.known && !p.fullSince.IsZero() && time.Since(p.fullSince) > behindAfter
+	return p.known && (!p.fullSince.IsZero() && time.Since(p.fullSince) > behindAfter || time.Since(p.refusedAt) < behindFor)
 }
 
 // takeTurn has a busy reader give way, unless its turn still lasts.

@@ -83,10 +83,12 @@ type promptCalls struct {
 }
 
 // beforeReading is called when the reader has run out of bytes.
-func (c *conn) beforeReading(drained bool) {
-	c.pacing.noteRead(drained)
-	if c.beginCalls(); drained && c.refused > 0 && c.refused < refusedAtOnce {
+func (c *conn) beforeReading() {
+	c.beginCalls()
+	c.pacing.noteRead(c.socket.emptied, c.refused > 0)
+	if c.socket.emptied && c.refused > 0 && c.refused < refusedAtOnce {
 		time.Sleep(refusalPause)
+		c.socket.emptied = false // or each record that TLS has read ahead would bring another pause
 	}
 	c.refused = 0
 }
