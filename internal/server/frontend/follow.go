@@ -16,19 +16,24 @@ import (
 // ServeViews adds the call with which clients follow the cluster.
 // The channel that view returns is closed once that view is out of date. It must precede Serve.
 func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{})) {
+	s.views.get = func() (*extension.View, <-chan struct{}) {
+		v, changed := view()
+		v.Zone = s.options.Zone
+		return v, changed
+	}
 	// The service is written by hand: its call needs no messages of its own.
 	s.RegisterService(&grpc.ServiceDesc{
 		ServiceName: extension.Service,
 		Streams: []grpc.StreamDesc{{
 			StreamName:    extension.FollowMethod,
 			ServerStreams: true,
-			Handler:       func(_ any, stream grpc.ServerStream) error { return s.follow(stream, view) },
+			Handler:       func(_ any, stream grpc.ServerStream) error { return s.follow(stream) },
 		}},
 	}, nil)
 }
 
 // follow sends no message while nothing changes, so a whole fleet can keep it open.
-func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View, <-chan struct{})) error {
+func (s *Frontend) follow(stream grpc.ServerStream) error {
 	// The request is mostly padding, and the answer must show that it arrived.
 	request := new(wrapperspb.BytesValue)
 	if err := stream.RecvMsg(request); err != nil {
@@ -38,18 +43,16 @@ func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View
 		return status.Errorf(codes.FailedPrecondition, "cairn: the proxy or client has version %d of Cairn's additions to the API, "+
 			"and this build has %d: use the same build for both", v[0], extension.Version)
 	}
-	call, wake := grpcserver.CallOf(stream.Context()), make(chan struct{}, 1)
-	s.followers.Store(call, wake)
-	defer s.followers.Delete(call)
-	for slowMessages, receiving := call.SlowMessages(), false; ; {
-		current, changed := view()
-		current.Zone, current.Receiving, receiving = s.options.Zone, receiving, false
-		if err := stream.SendMsg(current.Encode()); err != nil {
+	c := &subscriber{call: grpcserver.CallOf(stream.Context()), wake: make(chan struct{}, 1)}
+	s.subscribers.Store(c, nil)
+	defer s.subscribers.Delete(c)
+	for slowMessages, receiving := c.call.SlowMessages(), false; ; {
+		if err := c.send(&s.views, receiving); err != nil {
 			return err
 		}
 		select {
-		case <-changed:
-		case <-wake:
+		case <-c.wake:
+			receiving = false
 		case <-slowMessages:
 			receiving = true
 		case <-s.running.Done():
@@ -75,22 +78,18 @@ func announcing(next grpc.StreamServerInterceptor) grpc.StreamServerInterceptor 
 func (s *Frontend) sendHeartbeats() {
 	const tick = extension.BusyHeartbeat / 2
 	for wait.Sleep(s.running, tick) == nil {
-		for call := range s.followers.Range {
-			call.(*grpcserver.Call).Heartbeat(int(extension.BusyHeartbeat/tick), int(extension.IdleHeartbeat/tick))
+		for c := range s.subscribers.Range {
+			c.(*subscriber).call.Heartbeat(int(extension.BusyHeartbeat/tick), int(extension.IdleHeartbeat/tick))
 		}
 	}
 }
 
 // WakeSubscribers sends a new view to each client that follows the cluster.
-func (s *Frontend) WakeSubscribers() {
-	for _, wake := range s.followers.Range {
-		wait.Wake(wake.(chan struct{}))
-	}
-}
+func (s *Frontend) WakeSubscribers() { s.views.refresh() }
 
 // HasSubscribers reports whether any client follows the cluster.
 func (s *Frontend) HasSubscribers() bool {
-	for range s.followers.Range {
+	for range s.subscribers.Range {
 		return true
 	}
 	return false

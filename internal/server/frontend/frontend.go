@@ -30,8 +30,9 @@ type Frontend struct {
 
 	unvetted    *rate.Limiter // counts bytes: see vetMessage
 	connections connections
-	longHeaders quota.Pending  // see noteLongHeaders
-	followers   sync.Map       // for the *grpcserver.Call of each client that follows the cluster, a channel that wakes it
+	longHeaders quota.Pending // see noteLongHeaders
+	subscribers sync.Map      // a set of *subscriber
+	views       views
 	sockets     sync.Map       // see socketKey
 	warnings    rate.Sometimes // keeps strangers from filling the log
 
@@ -56,7 +57,7 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 	if o.Vet == nil {
 		o.Vet = func(context.Context) error { return nil }
 	}
-	s := &Frontend{options: o, mux: http.NewServeMux()}
+	s := &Frontend{options: o, mux: http.NewServeMux(), views: views{news: make(chan struct{}, 1)}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{ledger: quota.NewLedger(o.Limits), anonymous: newAnonymousLedger(o.Limits), signIns: newAnonymousLedger(o.Limits)}
 	s.unvetted = rate.NewLimiter(unvettedBytesPerSecond, unvettedBytesBurst)

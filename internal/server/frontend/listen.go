@@ -53,6 +53,7 @@ func (s *Frontend) Serve(l net.Listener) error {
 		_ = closeGateway()
 	}()
 	go s.sendHeartbeats()
+	go s.sendViews()
 	go s.closeRevoked()
 
 	for {
