@@ -81,3 +81,15 @@ func TestADoorIsOpenWhileCommitsWaitForTheBucket(t *testing.T) {
 		stretch{looks: 1, capacity: waiting, commitTook: 4 * time.Second}.play(d)
 	}
 }
+
+func TestADoorNarrowsWhenItIsTheResponsesThatPileUp(t *testing.T) {
+	var unsent int64
+	d := &Door{Unsent: func() int64 { return unsent }}
+	for range 20 {
+		unsent += 500
+		stretch{looks: 1, offered: 1000, capacity: 1000}.play(d)
+	}
+	if !d.IsFull(-unsent) || d.IsFull(0) {
+		t.Errorf("it is full for their client: %t; for others: %t", d.IsFull(-unsent), d.IsFull(0))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,8 +93,10 @@ func TestAProxyWithManyWritesUnderWayPassesARefusalOnAndItsDoorSparesTheModest(t
 		})
 	}
 	refusals.Wait()
-	for p.NarrowDoor(); !errors.Is(put(t.Context(), "more"), rpctypes.ErrGRPCRequestTooManyRequests); p.NarrowDoor() {
-		time.Sleep(time.Millisecond)
+	for _, key := range []string{"more", strings.Repeat("large", 20<<10)} {
+		for p.NarrowDoor(); !errors.Is(put(t.Context(), key), rpctypes.ErrGRPCRequestTooManyRequests); p.NarrowDoor() {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	if err := put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "another's"), "modest"); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Error("a caller with a token of its own:", err)
