@@ -21,4 +21,7 @@ So those limits hold for most tellings, and are no bounds. They were not changed
 
 **The choice** is B. It covers more and leaves the protocol alone, and A could not have landed without first mending those three. Its test is `TestWritesThatANodeRestoredFromInsideTheHeadOutliveIt`.
 
+That test first failed in 3 runs of 8 side by side, with a refusal and no loss: the node had died after writing the file, and before its mark and its log caught up, so its log seemed stale.
+A saved log now takes both from the file if that is ahead.
+
 **Also seen.** The survivor took 19 s to save 79 chunks of backlog, one put after another. A backlog of hours would have taken most of an hour. All but the first now go side by side.

@@ -25,13 +25,13 @@ type inlineKeeper struct {
 	kept   []head.Chunk // what the file has, once newest is set
 }
 
-// readInline returns none if there is no sound file of that cluster.
-func readInline(dataDir string, cluster uint64) []head.Chunk {
+// readInline returns the chunks and their head's mark, or nothing if there is no sound file of that cluster.
+func readInline(dataDir string, cluster uint64) head.SavedLog {
 	data, _ := os.ReadFile(filepath.Join(dataDir, inlineFile))
 	if saved, _ := head.DecodeSavedLog(data); saved.Seen.Cluster == cluster {
-		return saved.Chunks
+		return saved
 	}
-	return nil
+	return head.SavedLog{}
 }
 
 // note saves h's inline chunks if the log may lack them, and deletes the file once h carries none of those in it.
@@ -39,7 +39,7 @@ func (k *inlineKeeper) note(dataDir string, h *head.Head, mayLack bool) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.newest == nil {
-		k.kept = readInline(dataDir, h.Cluster)
+		k.kept = readInline(dataDir, h.Cluster).Chunks
 	} else if h.Counter < k.newest.Counter {
 		h = k.newest
 	}

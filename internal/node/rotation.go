@@ -44,7 +44,7 @@ func (m *member) keyReport() (r keyReport) {
 		return r
 	}
 	r.wanted = m.keys.Wanted()
-	if id := m.log.Needs(); len(m.spill.Chunks()) == 0 && archive.InlineIsUnder(id, readInline(m.DataDir, m.head.Load().Cluster)) {
+	if id := m.log.Needs(); len(m.spill.Chunks()) == 0 && archive.InlineIsUnder(id, readInline(m.DataDir, m.head.Load().Cluster).Chunks) {
 		r.onDisk = id
 	}
 	return r

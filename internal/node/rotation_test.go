@@ -29,7 +29,7 @@ func TestTheFileOfInlineChunksShowsNoSecretAndHoldsUpTheEndOfItsKey(t *testing.T
 		chunk := archive.New(nil, archive.Options{Keys: crypttest.Ring(t, name)}).InlineChunk(7, 1, entry.Origin, []entry.Record{record})
 		m.head.Store(&head.Head{Cluster: 7, Manifest: head.Manifest{Chunks: []head.Chunk{chunk}}})
 		err := m.inline.note(m.DataDir, m.head.Load(), true)
-		if kept := readInline(m.DataDir, 7); len(kept) != 1 || bytes.Contains([]byte(kept[0].Inline), secret) {
+		if kept := readInline(m.DataDir, 7).Chunks; len(kept) != 1 || bytes.Contains([]byte(kept[0].Inline), secret) {
 			t.Fatal(errors.Join(errors.New("the file is missing, or shows the secret"), err))
 		}
 		if got := m.keyReport().onDisk; got != want {

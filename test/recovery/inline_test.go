@@ -27,6 +27,8 @@ func TestWritesThatANodeRestoredFromInsideTheHeadOutliveIt(t *testing.T) {
 		return nil
 	}))
 	n.Kill() // while it waits out the lease, so it has uploaded nothing
+	// It may have had no time to write this file, which is never synced either.
+	s.must(os.RemoveAll(filepath.Join(n.DataDir, "last-head")))
 
 	s.replaceHead(nil)
 	s.requireNoStart(n, head.Missing)
