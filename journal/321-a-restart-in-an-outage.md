@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported yet, and still wanted.*
+*From a branch that never landed. Replaced by [790](790-guests.md), in which a follower lends the state.*
 
 # A restart in an outage
 

@@ -1,3 +1,5 @@
+*A restart in an outage has since been built: see [790](790-guests.md).*
+
 # Trusting disks, and a restart in an outage
 
 Decision: with `--trust-disks`, off by default, a restarted node's answer counts as its dead voter's seal. A restart without the bucket is not built. 2027-01-08. Stands.

@@ -31,6 +31,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [700](700-the-line-of-succession.md) The line of succession: a failover without the bucket
 - [701](701-trusting-disks.md) Trusting disks, and a restart in an outage
 - [737](737-a-check-of-the-line.md) A second reader's check of the line of succession
+- [790](790-guests.md) Guests: a restart in an outage
+- [791](791-a-seal-in-vain.md) A voter that sealed in vain, and a death in the first second
 
 ## Clients, and a machine that dies
 

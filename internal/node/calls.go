@@ -19,6 +19,7 @@ const (
 	askChunk
 	askStays
 	askKeys
+	askLoan
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -148,6 +149,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		for _, value := range c.history.LocalValues(ctx, kvs) {
 			answer = codec.AppendBytes(answer, value)
 		}
+	case askLoan:
+		answer = c.lender.Answer(ctx, question[1:])
 	case askChunk:
 		var chunk head.Chunk
 		if json.Unmarshal(question[1:], &chunk) == nil {

@@ -49,8 +49,9 @@ type Config struct {
 	PeerTLS         transport.Files
 	PeerCompression bool
 
-	Host       Host
-	deathwatch *fastclose.Handle
+	Host        Host
+	deathwatch  *fastclose.Handle
+	needsBucket bool // to start, since that has refused this node as a guest
 
 	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
 	// limit below that is a share of the memory: see splitMemory.

@@ -42,6 +42,7 @@ func (p *process) ReadHead(done func(head.Version, error)) {
 }
 
 func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
+	p.checkNoGuest("puts the head")
 	p.noteHeadPut(&h)
 	if h.Tip != p.head.Tip && h.Tip.Index > p.w.shown && !h.Released && h.Confirms(p.w.shown+1) {
 		p.w.fail("%v lets a read-only node show entries after %d, which no member has shown", p.self, p.w.shown)
@@ -101,6 +102,7 @@ func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func
 }
 
 func (p *process) PutNode(n head.Node, done func(head.NodeVersion, error)) {
+	p.checkNoGuest("puts its record")
 	attempt := p.archive.ReplaceNode(n)
 	ask(p, done, func() (head.NodeVersion, error) {
 		err := attempt(p.ctx)
@@ -124,6 +126,11 @@ func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {
+	if lent := p.lent; lent != nil {
+		p.lent = nil
+		p.Compute(func() {}, func() { done(lent.State, lent.Head, nil) })
+		return
+	}
 	p.spawn(func() {
 		p.w.running.parallel = pick(p.w.dice, 2, 8, 16, 64)
 		state, v, err := p.archive.Restore(p.ctx, from)

@@ -10,10 +10,10 @@ import (
 )
 
 // checkedHead reads the head as a starting node does. It returns none beside an error.
-func (p *process) checkedHead(start *protocol.Start, cluster uint64) (head.Version, error) {
+func (p *process) checkedHead(marks ...head.Mark) (head.Version, error) {
 	p.w.running.parallel = 8
-	v, err := p.archive.CheckedHead(p.ctx, start.Mark(cluster))
-	if (head.IsLoss(err) || errors.Is(err, archive.ErrWrongBucket)) && !p.w.headLost {
+	v, err := p.archive.CheckedHead(p.ctx, marks...)
+	if isRefusal(err) && !p.w.headLost {
 		p.w.fail("%v refuses to start, though nobody touched the head: %v", p.self, err)
 	}
 	if err != nil {
@@ -21,6 +21,8 @@ func (p *process) checkedHead(start *protocol.Start, cluster uint64) (head.Versi
 	}
 	return v, nil
 }
+
+func isRefusal(err error) bool { return head.IsLoss(err) || errors.Is(err, archive.ErrWrongBucket) }
 
 // SaveLog implements protocol.Env. Every process that halts calls it, so this is
 // where a false alarm is caught.

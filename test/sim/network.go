@@ -39,7 +39,8 @@ type link struct {
 	met     bool
 	dialing bool
 	stream  *stream  // or nil
-	trusted *process // whose key it has read from the bucket
+	trusted *process // whose key it has read from the bucket, or let in by its pass
+	pass    pass
 
 	entriesSent int // as a leader, directly
 }
@@ -88,6 +89,7 @@ func both(first, second func()) func() { return func() { first(); second() } }
 func (p *process) Send(to string, m protocol.Message) {
 	p.checkFinal(m)
 	if _, sealed := m.(*protocol.SealReply); sealed {
+		p.checkNoGuest("seals")
 		p.w.moment(sealing, p.node)
 	}
 	i := p.w.node(to).index
@@ -146,7 +148,7 @@ func (p *process) meet(n *node) {
 func (p *process) RemovePeer(name string) {
 	n := p.w.node(name)
 	l := &p.links[n.index]
-	l.met, l.trusted = false, nil
+	l.met, l.trusted, l.pass = false, nil, nil
 	p.w.breakStream(l.stream)
 	if n.process != nil {
 		p.w.breakStream(n.process.links[p.node.index].stream)
@@ -179,8 +181,8 @@ func (p *process) dial(n *node) {
 // trusts reports whether p has read q's key from the bucket, or can now.
 func (p *process) trusts(q *process) bool {
 	l := &p.links[q.node.index]
-	if q.node.record == q.self && p.node.weather.outages == 0 {
-		l.trusted = q
+	if q.node.record == q.self && p.node.weather.outages == 0 || l.trusted != q && p.honours(q.node, q.pass) {
+		l.trusted, l.pass = q, q.pass
 	}
 	return l.trusted == q
 }

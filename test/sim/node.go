@@ -44,6 +44,7 @@ type node struct {
 	damaged      bool
 	// forgetful says that the disk lost entries which a takeover may yet ask for.
 	forgetful bool
+	pass      pass
 
 	uplink, downlink bandwidth // to and from the bucket
 

@@ -49,10 +49,7 @@ func (p *process) SpillChunk(after entry.Position, records []entry.Record, done 
 	if p.spilling != nil {
 		w.fail("%v has two writes of its spill in flight", p.self)
 	}
-	if last.Index > w.shown || w.states[last.Index].Position() != last {
-		w.fail("%v spills %v, which is not committed", p.self, last)
-	}
-	w.spilled = max(w.spilled, last.Index)
+	p.noteSpilled(last)
 	p.spilling = func() (head.Chunk, error) {
 		return p.archive.SpillChunk(p.head.Cluster, after, p.withPrevious(records))
 	}
@@ -72,6 +69,14 @@ func (p *process) SpillChunk(after entry.Position, records []entry.Record, done 
 		}
 		p.do(fromDisk, func() { done(c, err) })
 	})
+}
+
+func (p *process) noteSpilled(last entry.Position) {
+	w := p.w
+	if last.Index > w.shown || w.states[last.Index].Position() != last {
+		w.fail("%v spills %v, which is not committed", p.self, last)
+	}
+	w.spilled = max(w.spilled, last.Index)
 }
 
 // abandonSpill leaves the spill as a process does that dies in mid-write.

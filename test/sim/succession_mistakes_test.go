@@ -48,6 +48,16 @@ var successionMistakes = []mistake{
 		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}}},
 	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
 		{"replication/protocol/liveness.go", " || m.bound() && m.head.Voters.Contains(m.Self)", ""}}},
+	{name: "a guest is given a vote", story: "TestAGuestGetsNoVote", edits: []edit{
+		{"replication/protocol/follow.go", " || m.guest", ""}}},
+	{name: "a guest seals", story: "TestAGuestAnswersNoRequest", edits: []edit{
+		{"replication/protocol/takeover.go", "m.guest || ", ""}}},
+	{name: "a guest writes to the bucket", story: "TestAGuestGetsNoVote", edits: []edit{
+		{"replication/protocol/guest.go", "m.trimLog()", "m.trimLog(); m.keepRecord()"}}},
+	{name: "a guest takes a state without the backlog before it", story: "TestAGuestWithAnOld", edits: []edit{
+		{"replication/loan/borrower.go", "for after != t.at {", "for false {"}}},
+	{name: "a copy of a running node is lent a state", story: "TestOnlyAFollowerLends", edits: []edit{
+		{"replication/protocol/guest.go", "speaks := p != nil", "speaks := false"}}},
 	{name: "a bound leader waits for its voters for ever", story: "TestAnOpenLineStopsALeader", edits: []edit{
 		{"replication/protocol/stepdown.go", "if l.stranded() {", "if false {"}}},
 }

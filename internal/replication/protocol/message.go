@@ -83,7 +83,7 @@ type Ack struct {
 
 	HeadCounter   uint64
 	RecordSerial  uint64 // petitions up to this one are withdrawn
-	Restoring     bool
+	Restoring     bool   // or a guest: either way it must not vote
 	Leaving       bool
 	DiskFull      bool // its disk takes no more of the backlog
 	ReachesBucket bool // it can, though the leader is ailing

@@ -14,6 +14,7 @@ import (
 type restore struct {
 	needed  bool
 	loading bool
+	lent    bool // a guest has yet to load what it was lent
 	retryAt MonoTime
 	from    entry.Position // a flushed tip, where the log starts if it does not reach so far
 	reached entry.Index    // by the last restore
@@ -62,7 +63,9 @@ func (m *Machine) rebase(at entry.Position) {
 		m.restartLog(at)
 	}
 	m.restore.needed = false
-	m.logger.Info("restored from the bucket", "tip", at, "local_entries_after_it", m.log.items.Len())
+	if !m.guest {
+		m.logger.Info("restored from the bucket", "tip", at, "local_entries_after_it", m.log.items.Len())
+	}
 }
 
 // restartLog replaces a log that does not pass through a flushed tip. The bucket

@@ -50,7 +50,7 @@ type Identity struct {
 	ClientURL string
 }
 
-// Config describes a Transport. Only Logger, Quoting, PauseMax and Bytes are optional.
+// Config describes a Transport. Only HonoursPasses, Known, Logger, Quoting, PauseMax and Bytes are optional.
 //
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
@@ -73,7 +73,10 @@ type Config struct {
 	// Lookup reads a node's record from the bucket. It is called, at a bounded
 	// rate, only when a peer shows a key that is not the one last read.
 	Lookup func(ctx context.Context, name string) (head.Node, error)
-	Logger *slog.Logger
+	// HonoursPasses says whether a node's pass will do in the place of its record just now. Known are the passes to begin with.
+	HonoursPasses func() bool
+	Known         []Acquaintance
+	Logger        *slog.Logger
 	// Bytes returns what counts the traffic of a new connection with a trusted peer.
 	Bytes func(peer string) (sent, received func(bytes float64))
 
@@ -128,7 +131,7 @@ func Start(c Config) *Transport {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
 		config:    c,
-		keys:      newKeyring(c.Lookup),
+		keys:      newKeyring(c),
 		ledgers:   ledgers{Quoting: c.Quoting, open: map[head.Member]*ledger{}},
 		warnings:  rate.Sometimes{First: 3, Interval: 10 * time.Second},
 		answering: make(chan struct{}, callsMax),

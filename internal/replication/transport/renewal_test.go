@@ -46,7 +46,7 @@ func TestAnOperatorsCertificateIsNoUseWithoutItsKey(t *testing.T) {
 	issued := ca.Issue("peer")
 	_, key, _ := ed25519.GenerateKey(nil)
 	for signer, welcome := range map[*tls.Certificate]bool{&issued.Certificate: true, {PrivateKey: key}: false} {
-		if err := verifyChain([]*x509.Certificate{must(certify(key, signer)).Leaf, issued.Leaf}, ca.Client().RootCAs); (err == nil) != welcome {
+		if err := verifyChain([]*x509.Certificate{must(certify(key, nil, signer)).Leaf, issued.Leaf}, ca.Client().RootCAs); (err == nil) != welcome {
 			t.Errorf("with the key: %v; got %v", welcome, err)
 		}
 	}

@@ -40,6 +40,11 @@ type Credentials struct {
 // show that key signed with a certificate from the operator's CA. So the published key stays
 // the same when the files are renewed.
 func NewCredentials(files Files, logger *slog.Logger) (*Credentials, error) {
+	return NewEndorsedCredentials(files, nil, logger)
+}
+
+// NewEndorsedCredentials is NewCredentials for a node that may have a pass: see pass.go.
+func NewEndorsedCredentials(files Files, pass ed25519.PrivateKey, logger *slog.Logger) (*Credentials, error) {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// Peers are known by key, not by host name: see keyring.verify.
@@ -52,13 +57,13 @@ func NewCredentials(files Files, logger *slog.Logger) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	cert, err := certify(key, &tls.Certificate{PrivateKey: key})
+	cert, err := certify(key, pass, &tls.Certificate{PrivateKey: key})
 	if err != nil {
 		return nil, err
 	}
 	if files == (Files{}) {
 		config.Certificates = []tls.Certificate{*cert}
-	} else if err := files.require(config, key, logger); err != nil {
+	} else if err := files.require(config, key, pass, logger); err != nil {
 		return nil, err
 	}
 	return &Credentials{config, fingerprint(cert.Leaf)}, nil
@@ -71,9 +76,9 @@ func fingerprint(cert *x509.Certificate) string {
 	return fmt.Sprintf("sha256:%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo))
 }
 
-// certify returns a certificate that only carries key, signed by signer and followed by its chain.
-func certify(key ed25519.PrivateKey, signer *tls.Certificate) (*tls.Certificate, error) {
-	blank := new(x509.Certificate)
+// certify returns a certificate that only carries key and its endorsement, signed by signer and followed by its chain.
+func certify(key, pass ed25519.PrivateKey, signer *tls.Certificate) (*tls.Certificate, error) {
+	blank := &x509.Certificate{SubjectKeyId: endorse(pass, key)}
 	der, err := x509.CreateCertificate(rand.Reader, blank, blank, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return nil, err
@@ -83,7 +88,7 @@ func certify(key ed25519.PrivateKey, signer *tls.Certificate) (*tls.Certificate,
 }
 
 // require has each handshake show, and ask for, what the files hold then.
-func (f Files) require(config *tls.Config, key ed25519.PrivateKey, logger *slog.Logger) error {
+func (f Files) require(config *tls.Config, key, pass ed25519.PrivateKey, logger *slog.Logger) error {
 	if f.CA == "" || f.Cert == "" || f.Key == "" {
 		return errors.New("give --peer-trusted-ca-file, --peer-cert-file and --peer-key-file, or none of them")
 	}
@@ -95,8 +100,8 @@ func (f Files) require(config *tls.Config, key ed25519.PrivateKey, logger *slog.
 	if err != nil {
 		return err
 	}
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certify(key, pair.Latest()) }
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certify(key, pair.Latest()) }
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certify(key, pass, pair.Latest()) }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certify(key, pass, pair.Latest()) }
 	config.VerifyConnection = func(state tls.ConnectionState) error { return verifyChain(state.PeerCertificates, cas.Latest().Pool) }
 	return nil
 }
@@ -120,8 +125,9 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
 // A keyring remembers the records that it has read, so that known peers
 // reconnect while the bucket is down.
 type keyring struct {
-	lookup       func(context.Context, string) (head.Node, error)
-	unknownNames *rate.Limiter
+	lookup        func(context.Context, string) (head.Node, error)
+	unknownNames  *rate.Limiter
+	honoursPasses func() bool // or nil
 
 	mu    sync.Mutex // guards known, and the records in it
 	known map[string]*knownPeer
@@ -129,11 +135,17 @@ type keyring struct {
 
 type knownPeer struct {
 	record  head.Node
+	pass    string // that endorsed the last process to be let in
+	guest   string // the key that was last let in by that alone
 	lookups *rate.Limiter
 }
 
-func newKeyring(lookup func(context.Context, string) (head.Node, error)) *keyring {
-	return &keyring{lookup: lookup, unknownNames: rate.NewLimiter(lookupsPerSecond, lookupBurst), known: map[string]*knownPeer{}}
+func newKeyring(c Config) *keyring {
+	k := &keyring{lookup: c.Lookup, honoursPasses: c.HonoursPasses, unknownNames: rate.NewLimiter(lookupsPerSecond, lookupBurst), known: map[string]*knownPeer{}}
+	for _, a := range c.Known {
+		k.expect(a.Identity.Name).pass = a.Pass
+	}
+	return k
 }
 
 // expect marks a name as one of the cluster's, and returns what is known of it.
@@ -152,10 +164,39 @@ func (k *keyring) forget(name string) {
 	delete(k.known, name)
 }
 
-// verify checks that the other end of conn holds the key that m published. An
-// Incarnation of 0 stands for whichever process did so.
+// verify checks that the other end of conn is m, by its node's pass or else by its record.
 func (k *keyring) verify(ctx context.Context, conn *tls.Conn, m head.Member) error {
-	key := fingerprint(conn.ConnectionState().PeerCertificates[0])
+	cert := conn.ConnectionState().PeerCertificates[0]
+	key, pass := fingerprint(cert), passOf(cert)
+	if !k.hasPass(m.Name, key, pass) {
+		if err := k.verifyPublished(ctx, key, m); err != nil {
+			return err
+		}
+	}
+	p := k.expect(m.Name)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p.pass = pass
+	return nil
+}
+
+// hasPass reports whether a key that is not known to be published will do. One that has been let in outlasts the outage.
+func (k *keyring) hasPass(name, key, pass string) bool {
+	honoured := k.honoursPasses != nil && k.honoursPasses()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p := k.known[name]
+	if p == nil || pass == "" || pass != p.pass || key == p.record.PeerKey {
+		return false
+	}
+	if honoured {
+		p.guest = key
+	}
+	return p.guest == key
+}
+
+// verifyPublished checks that m published key. An Incarnation of 0 stands for whichever process did so.
+func (k *keyring) verifyPublished(ctx context.Context, key string, m head.Member) error {
 	matches := func(n head.Node) bool {
 		return n.Name == m.Name && n.PeerKey == key && (m.Incarnation == 0 || m.Incarnation == n.Incarnation)
 	}

@@ -94,6 +94,9 @@ func (v *nodeState) problems() Problems {
 	case v.started:
 		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
 	}
+	if v.Guest {
+		all = append(all, routine.problem(Unsafe, "started without the bucket, and has no vote until that is back"))
+	}
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
 	}

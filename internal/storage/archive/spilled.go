@@ -41,8 +41,8 @@ func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []ent
 	return a.opts.Spill.add(cluster, after, records, a.opts.BlockBytes)
 }
 
-// recordsAfter returns c's records after an index.
-func (a *Archive) recordsAfter(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
+// ChunkRecords returns c's records after an index.
+func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (a *Archive) recordsAfter(ctx context.Context, c head.Chunk, after entry.In
 
 // EntriesAfter returns c's entries after an index.
 func (a *Archive) EntriesAfter(ctx context.Context, c head.Chunk, after entry.Index) ([]*entry.Entry, error) {
-	records, err := a.recordsAfter(ctx, c, after)
+	records, err := a.ChunkRecords(ctx, c, after)
 	entries := make([]*entry.Entry, len(records))
 	for i, r := range records {
 		entries[i] = r.Entry
@@ -64,7 +64,7 @@ func (a *Archive) EntriesAfter(ctx context.Context, c head.Chunk, after entry.In
 // PutSpilled is PutChunk for the records of a spilled chunk that follow after.
 func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (head.Chunk, error) {
 	if after != c.After {
-		records, err := a.recordsAfter(ctx, c, after.Index)
+		records, err := a.ChunkRecords(ctx, c, after.Index)
 		if err != nil {
 			return head.Chunk{}, err
 		}

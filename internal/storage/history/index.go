@@ -279,6 +279,10 @@ func (h *History) extendIndex(ctx context.Context) error {
 // loadIndex adds what the bucket has from revision from on, and memory has not.
 func (h *History) loadIndex(ctx context.Context, from int64) error {
 	_, inMemory := h.bounds()
+	if last := lastInBucket(h.archive.Spilled(), inMemory-1); from <= last && h.avoidsBucket.Load() {
+		h.index.cover(last+1, 0, nil) // as if there were no room for them
+		return nil
+	}
 	err := h.withManifests(ctx, from, inMemory-1, func() {}, func(m head.Manifest, from, through int64) error {
 		newest := from
 		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {

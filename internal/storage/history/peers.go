@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// When the bucket has lost a value, the other nodes' caches have the last copies. They are asked only then.
+// When the bucket has lost a value, the other nodes' caches have the last copies. They are asked only then, or after AvoidBucket.
 
 // Peers are the cluster's other nodes.
 type Peers interface {
@@ -26,6 +26,10 @@ const (
 
 // SetPeers must be called before Run, if at all.
 func (h *History) SetPeers(p Peers) { h.peers = p }
+
+// AvoidBucket is for a node that has started without the bucket. The peers are asked for values first,
+// and the index leaves out the revisions that only the bucket has.
+func (h *History) AvoidBucket(avoid bool) { h.avoidsBucket.Store(avoid) }
 
 // LocalValues returns the value of each of kvs, or nil where this node lacks it. It asks neither the bucket nor a peer.
 func (h *History) LocalValues(ctx context.Context, kvs []*entry.KeyValue) [][]byte {
@@ -49,6 +53,22 @@ func (h *History) HasEveryValue() bool {
 		}
 	})
 	return has
+}
+
+// askPeersFirst returns kvs, with nil for each whose value a peer has given. It asks only after AvoidBucket.
+func (h *History) askPeersFirst(ctx context.Context, peers Peers, kvs []*entry.KeyValue, yield func(i int, value []byte)) []*entry.KeyValue {
+	if !h.avoidsBucket.Load() {
+		return kvs
+	}
+	rest, places := slices.Clone(kvs), make([]int, len(kvs))
+	for i := range places {
+		places[i] = i
+	}
+	h.askPeers(ctx, peers, kvs, places, func(i int, value []byte) {
+		rest[i] = nil
+		yield(i, value)
+	})
+	return rest
 }
 
 // askPeers passes yield the values at those places of kvs that some peer has, checked

@@ -218,10 +218,8 @@ func ignoreStop(err error) error {
 // use with the manifest of each part, in order. If one turns out to be stale, it calls restart and begins again.
 func (h *History) withManifests(ctx context.Context, from, through int64, restart func(), use func(m head.Manifest, from, through int64) error) error {
 	for {
-		spilled, inBucket := h.archive.Spilled(), through
-		if through <= spilled.Tip.Revision {
-			inBucket = min(through, spilled.Floor.Revision)
-		}
+		spilled := h.archive.Spilled()
+		inBucket := lastInBucket(spilled, through)
 		var err error
 		restart()
 		if from <= inBucket {
@@ -237,6 +235,14 @@ func (h *History) withManifests(ctx context.Context, from, through int64, restar
 			return err
 		}
 	}
+}
+
+// lastInBucket returns the last revision, up to through, for which the spill cannot stand in.
+func lastInBucket(spilled head.Manifest, through int64) int64 {
+	if through <= spilled.Tip.Revision {
+		return min(through, spilled.Floor.Revision)
+	}
+	return through
 }
 
 // withManifest calls use with a manifest of the bucket that has the revisions from from through

@@ -277,7 +277,7 @@ func (h *History) readValuesFrom(ctx context.Context, peers Peers, kvs []*entry.
 			yield(i, value)
 		}
 	}
-	err := h.readStoredValues(ctx, kvs, deliver)
+	err := h.readStoredValues(ctx, h.askPeersFirst(ctx, peers, kvs, deliver), deliver)
 	if !isLoss(err) {
 		return err
 	}

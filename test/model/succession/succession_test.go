@@ -1,7 +1,7 @@
 // Package succession checks every state of a small model of the line of succession.
 //
 // Three voters have a head with an award. Any leader appends, streams, flushes, and opens and shuts the line.
-// Any voter takes a turn or bids, at any time, and may restart. A put lands late or never.
+// Any voter takes a turn or bids, at any time, and may restart, also as a guest with another's state. A put lands late or never.
 // All that is confirmed must be one history, and a leader that the head vouches for must have all of it.
 //
 // An acknowledgement arrives at once or never: a late one only delays what the leader does with it.
@@ -82,7 +82,7 @@ type node struct {
 }
 
 // bounds say how often each thing may yet happen.
-type bounds struct{ writes, flushes, openings, turns, bids, restarts int8 }
+type bounds struct{ writes, flushes, openings, turns, bids, restarts, loans int8 }
 
 type state struct {
 	nodes     [voters]node
@@ -96,7 +96,7 @@ type state struct {
 type mistakes struct {
 	opensEarly, namesUncommitted, headVouches, freeAtOnce, sealsWhileShut                                   bool
 	heirSealsOneEpoch, bidSealsOneEpoch, boundHolderCloses, heirStartsFree, heirKeepsOwnLog, restartedSeals bool
-	trustsOldDisk                                                                                           bool
+	trustsOldDisk, lendsUncommitted, guestDropsOwnLog                                                       bool
 }
 
 func (s *state) confirm(l log) {
@@ -146,9 +146,32 @@ func (s *state) steps(m mistakes, visit func(*state)) {
 			if s.left.restarts--; s.left.restarts == 0 { // the last comes back with an old disk
 				n.log, n.oldDisk = n.log.prefix(1), true
 			}
-			*n = node{log: n.log, epoch: n.log.epochs[n.log.length-1], restarted: true, oldDisk: n.oldDisk, put: n.put}
+			n.restart()
 		})
+		if n.restarted && s.left.loans > 0 {
+			s.borrowerSteps(m, step)
+		}
 	}
+}
+
+// borrowerSteps start a node again, with any committed state that some node holds, however old. A guest
+// may do less than any other restarted process, so from then on it is taken for one.
+func (s *state) borrowerSteps(m mistakes, step stepper) {
+	for _, lender := range s.nodes {
+		for length := range lender.log.length {
+			lent := lender.log.prefix(length + 1)
+			step(s.confirmed.holds(lent) || m.lendsUncommitted, func(s *state, n *node) {
+				if s.left.loans--; !n.log.holds(lent) || m.guestDropsOwnLog {
+					n.log = lent
+				}
+				n.restart()
+			})
+		}
+	}
+}
+
+func (n *node) restart() {
+	*n = node{log: n.log, epoch: n.log.epochs[n.log.length-1], restarted: true, oldDisk: n.oldDisk, put: n.put}
 }
 
 func (s *state) land(h head) {
@@ -299,10 +322,11 @@ var (
 	heirAndBid = bounds{writes: 1, openings: 1, turns: 1, bids: 1}
 	restart    = bounds{writes: 1, openings: 1, turns: 1, restarts: 1}
 	crash      = bounds{openings: 1, turns: 1, bids: 1, restarts: 2}
+	guest      = bounds{writes: 1, openings: 1, turns: 1, bids: 1, restarts: 2, loans: 1}
 )
 
 func TestHeirsAndBiddersKeepOneHistory(t *testing.T) {
-	all := []bounds{oneHeir, twoHeirs, heirAndBid, restart, crash}
+	all := []bounds{oneHeir, twoHeirs, heirAndBid, restart, crash, guest}
 	if *deep {
 		all = append(all,
 			bounds{writes: 1, flushes: 1, openings: 2, turns: 2},
@@ -326,6 +350,7 @@ func TestTheModelCatchesEachMistake(t *testing.T) {
 		{heirSealsOneEpoch: true}: twoHeirs, {heirStartsFree: true}: twoHeirs,
 		{bidSealsOneEpoch: true}: heirAndBid, {boundHolderCloses: true}: heirAndBid,
 		{restartedSeals: true}: restart, {trustsOldDisk: true}: crash,
+		{lendsUncommitted: true}: guest, {guestDropsOwnLog: true}: guest,
 	} {
 		if _, _, unsafe := explore(b, m); unsafe == nil {
 			t.Errorf("%+v loses nothing", m)

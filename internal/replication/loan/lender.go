@@ -1,0 +1,143 @@
+package loan
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// pieceBytes takes a few milliseconds to encode, and far longer to send than a call takes to open.
+const pieceBytes = 2 << 20
+
+// A Lender answers borrowers. It is safe for concurrent use.
+type Lender struct {
+	Cluster uint64
+	Archive *archive.Archive
+	// Offer returns what this node would lend the named one, or nil.
+	Offer func(borrower string) *Loan
+	// Records returns the first few of those between two entries, as for a chunk, or nil if they have left memory.
+	Records func(after entry.Position, through entry.Index) []entry.Record
+	// PieceBytes, unless it is 0, is about how much of a state goes in one answer.
+	PieceBytes int
+
+	mu   sync.Mutex
+	lent map[string]*lentState // by borrower, until its last key is sent
+}
+
+type lentState struct {
+	*store.State
+	meta []byte
+	idle bool // since the last Expire; mu guards it
+}
+
+// Answer returns nothing for a question that it cannot read or answer.
+func (l *Lender) Answer(ctx context.Context, question []byte) []byte {
+	r := codec.NewReader(question)
+	kind, borrower, at := r.Byte(), string(r.Bytes()), entry.ReadPosition(&r)
+	switch kind {
+	case askOffer:
+		if r.Finish() == nil {
+			return l.offer(borrower)
+		}
+	case askMeta:
+		if from, s := r.Uvarint(), l.find(borrower, at); r.Finish() == nil && s != nil && from < uint64(len(s.meta)) {
+			return s.meta[from:min(len(s.meta), int(from)+l.pieceBytes())]
+		}
+	case askKeys:
+		if from, s := r.Bytes(), l.find(borrower, at); r.Finish() == nil && s != nil {
+			return l.keys(borrower, s, from)
+		}
+	case askBacklog:
+		if after := entry.ReadPosition(&r); r.Finish() == nil {
+			return l.backlog(ctx, after, at.Index)
+		}
+	}
+	return nil
+}
+
+// Expire lets go of the states that nobody has asked for since its last call.
+func (l *Lender) Expire() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for borrower, s := range l.lent {
+		if s.idle {
+			delete(l.lent, borrower)
+		}
+		s.idle = true
+	}
+}
+
+func (l *Lender) pieceBytes() int { return cmp.Or(l.PieceBytes, pieceBytes) }
+
+func (l *Lender) offer(borrower string) []byte {
+	loan := l.Offer(borrower)
+	if loan == nil {
+		return nil
+	}
+	s := &lentState{State: loan.State, meta: loan.State.AppendMeta(nil)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lent == nil {
+		l.lent = map[string]*lentState{}
+	}
+	l.lent[borrower] = s
+	b := codec.AppendBytes(codec.AppendBytes(nil, loan.Head.Encode()), loan.Head.ETag)
+	b = entry.AppendPosition(codec.AppendBytes(b, loan.Note), s.Position())
+	return binary.AppendUvarint(b, uint64(len(s.meta)))
+}
+
+func (l *Lender) find(borrower string, at entry.Position) *lentState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.lent[borrower]
+	if s == nil || s.Position() != at {
+		return nil
+	}
+	s.idle = false
+	return s
+}
+
+func (l *Lender) keys(borrower string, s *lentState, from []byte) []byte {
+	var b []byte
+	more := false
+	_ = s.Ascend(entry.KeyRange{Start: from}, func(kv *entry.KeyValue) bool { // a State never fails
+		b = entry.AppendVersion(codec.AppendBytes(b, kv.Key), kv)
+		more = len(b) >= l.pieceBytes()
+		return !more
+	})
+	if !more {
+		l.mu.Lock()
+		delete(l.lent, borrower)
+		l.mu.Unlock()
+	}
+	return append(codec.AppendBool(nil, more), b...)
+}
+
+// backlog looks in memory first, since a record leaves that only once it is in the spill.
+func (l *Lender) backlog(ctx context.Context, after entry.Position, through entry.Index) []byte {
+	records := l.Records(after, through)
+	if records == nil {
+		spilled := l.Archive.Spilled().Chunks
+		if i := slices.IndexFunc(spilled, func(c head.Chunk) bool { return c.Last.Index > after.Index }); i >= 0 {
+			records, _ = l.Archive.ChunkRecords(ctx, spilled[i], after.Index) // the borrower tries another node
+			records = slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index > through })
+		}
+	}
+	if len(records) == 0 || !records[0].Follows(after) {
+		return nil
+	}
+	c := l.Archive.InlineChunk(l.Cluster, records[len(records)-1].Epoch, after, records)
+	object := c.Inline
+	c.Inline = ""
+	described, _ := json.Marshal(c) // as in the head, where it cannot fail either
+	return append(codec.AppendBytes(nil, described), object...)
+}

@@ -1,0 +1,58 @@
+package protocol
+
+import (
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A guest is a process that has started in an outage, with a head and a state that a follower lent it. It has
+// checked nothing against the bucket. So it only follows: it seals nothing, asks the bucket for nothing, and is
+// given no vote. See docs/design/succession.md.
+
+// settleGuest is all that a guest does.
+func (m *Machine) settleGuest() {
+	m.acknowledge()
+	m.maybeSpill()
+	m.trimLog()
+	if r := &m.restore; r.lent {
+		r.lent, r.loading = false, true
+		m.app.Load(func(_ head.Version, adopt func() entry.Position, err error) {
+			if r.loading = false; err == nil && !m.superseded && m.halt == nil {
+				m.rebase(adopt())
+			}
+		})
+	}
+}
+
+// Admit makes a guest a process like any other. Its bucket must have passed all the checks of a start, with the head v.
+func (m *Machine) Admit(v head.Version) {
+	m.guest = false
+	m.learnHead(v)
+}
+
+// takesGuests reports whether the head has missed a renewal, in a cluster that is meant to outlast that.
+func (m *Machine) takesGuests() bool {
+	h := &m.head
+	return m.Succession != SuccessionOff && m.halt == nil && len(h.Voters) > 1 && (m.guest || m.now >= m.headSince+h.Lease/3+m.lateAfter(0))
+}
+
+// Lends returns the head for a guest of that name, if this node may lend it a state. A leader has other work, and
+// a follower if it serves. A name that still speaks is refused, or a copy of its disk would displace a voter.
+func (m *Machine) Lends(name string) (v head.Version, ok bool) {
+	p := m.find(name)
+	speaks := p != nil && !p.refused && p.aliveUntil != 0 && !m.silent(p)
+	return m.head, m.takesGuests() && m.leader == nil && m.Route().Leader != "" && !speaks
+}
+
+// RecordsToLend returns up to a spilled chunk's worth of the committed records between two entries, if they are in memory.
+func (m *Machine) RecordsToLend(after entry.Position, through entry.Index) []entry.Record {
+	if m.restore.needed || !m.log.contains(after) || through <= after.Index || through > m.settled {
+		return nil
+	}
+	more := sort.Search(int(through-after.Index-1), func(i int) bool {
+		return m.log.size(after.Index+2+entry.Index(i))-m.log.size(after.Index) > m.spillChunkBytes()
+	})
+	return m.log.records(after.Index, after.Index+1+entry.Index(more))
+}
