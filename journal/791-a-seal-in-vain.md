@@ -15,7 +15,7 @@ All of it applies only with `--succession`.
 | In an outage's first seconds the leader shut the line to drop that voter, and the put stayed in doubt. That was known issue H37. | It keeps its voters and the line. |
 
 That story and H37's, which is no longer marked as failing, pass 200 tellings each. We did not time the three changes apart.
-The model is unchanged, since it already lets any voter take a turn at any time.
+In the model too an heir may now pass over the turns that another has sealed.
 
 ## A leader's first second
 

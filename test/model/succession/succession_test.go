@@ -234,14 +234,16 @@ func (s *state) candidateSteps(m mistakes, i int8, step stepper) {
 	inLine := func(n *node) bool {
 		return (n.open || m.sealsWhileShut) && n.sealed < lastTurn && (!n.restarted || m.restartedSeals)
 	}
-	turn := max(n.epoch, n.sealed) + 1
-	for turn%voters != i {
-		turn++
+	for _, heard := range s.nodes { // it may pass over the turns that another has sealed
+		turn := max(n.epoch, n.sealed, heard.sealed) + 1
+		for turn%voters != i {
+			turn++
+		}
+		step(s.left.turns > 0 && inLine(n) && !n.restarted && turn <= lastTurn, func(s *state, n *node) {
+			s.left.turns--
+			n.attempt = attempt{through: turn - 1, best: n.log}
+		})
 	}
-	step(s.left.turns > 0 && inLine(n) && !n.restarted && turn <= lastTurn, func(s *state, n *node) {
-		s.left.turns--
-		n.attempt = attempt{through: turn - 1, best: n.log}
-	})
 	step(s.left.bids > 0 && s.head.epoch <= lastTurn, func(s *state, n *node) {
 		s.left.bids--
 		if !n.log.holds(s.head.tip) {
