@@ -36,7 +36,9 @@ func (p *deps) watchKeyFile(ctx context.Context) {
 // A keyReport is a node's answer to askKeys.
 type keyReport struct {
 	wanted crypt.ID // by its file
-	onDisk crypt.ID // is zero if that may need several
+	// onDisk is zero if the disk may need several keys, or the file lacks its one. A file that has been put back may
+	// leave the new key only in memory, and the bucket must not be rewritten under that.
+	onDisk crypt.ID
 }
 
 func (m *member) keyReport() (r keyReport) {
@@ -44,7 +46,7 @@ func (m *member) keyReport() (r keyReport) {
 		return r
 	}
 	r.wanted = m.keys.Wanted()
-	if id := m.log.Needs(); len(m.spill.Chunks()) == 0 && archive.InlineIsUnder(id, readInline(m.DataDir, m.head.Load().Cluster).Chunks) {
+	if id := m.log.Needs(); m.keys.FileHas(id) && len(m.spill.Chunks()) == 0 && archive.InlineIsUnder(id, readInline(m.DataDir, m.head.Load().Cluster).Chunks) {
 		r.onDisk = id
 	}
 	return r
@@ -109,7 +111,7 @@ func (r *rotation) retire(ctx context.Context, named []crypt.ID) error {
 		return nil
 	}
 	// A node whose disk is under the new key has stopped using the old one, also for a log that it saves.
-	if err := r.awaitNodes(ctx, "still needs an old key for its disk", func(k keyReport) crypt.ID { return k.onDisk }); err != nil {
+	if err := r.awaitNodes(ctx, "no longer has it in its key file, or still needs an old key for its disk", func(k keyReport) crypt.ID { return k.onDisk }); err != nil {
 		return err
 	}
 	// This head has any inline chunk that was packed before.

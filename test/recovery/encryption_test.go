@@ -340,3 +340,28 @@ func TestTheEncryptionKeyChangesUnderLoadOnlyOnceEveryNodeHasItAndTheOldOneCanTh
 	s.requireSecrets(clientv3.WithRev(revision))
 	s.requireAllKept()
 }
+
+func TestAHeadFromBeforeAChangeOfTheKeyIsCalledRolledBackAndCostsNoWrite(t *testing.T) {
+	t.Parallel()
+	keyFile := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
+	n := s.Nodes()[0]
+	s.writeSome("early")
+	old := s.readHead()
+	crypttest.Write(t, keyFile, "new", "old")
+	newKey := crypttest.Ring(t, "new").Needed()
+	_, err := s.AwaitHead(s.ctx, "the old key to be retired", func(h head.Head) bool { return slices.Equal(h.Encryption, newKey) })
+	s.must(err)
+	crypttest.Write(t, keyFile, "new")
+	s.writeSome("late")
+	s.must(n.Stop(s.ctx))
+
+	s.replaceHead(old)
+	s.requireNoStart(n, head.RolledBack)
+	s.requireRefusal("move this one out of the prefix", "", "--yes")
+	s.replaceHead(nil)
+	s.requireNoStart(n, head.Missing)
+	s.recover()
+	s.must(n.Start())
+	s.requireAllKept()
+}

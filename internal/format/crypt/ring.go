@@ -123,6 +123,13 @@ func (r *Ring) Wanted() ID {
 	return r.inFile[0]
 }
 
+// FileHas reports whether the file had that key when it was last read.
+func (r *Ring) FileHas(id ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.inFile, id)
+}
+
 // find reads the file again if it has to.
 func (r *Ring) find(id ID) (*Key, error) {
 	if r == nil {

@@ -191,6 +191,9 @@ func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
 		v, err = a.ReadHead(ctx)
 		return err
 	})
+	if errors.Is(err, crypt.ErrWrongKey) {
+		err = a.explainWrongKey(ctx, err)
+	}
 	return v, err
 }
 

@@ -23,7 +23,7 @@ func CheckNoCluster(ctx context.Context, a *archive.Archive) error {
 	existing, err := a.CheckedHead(ctx)
 	switch {
 	case errors.Is(err, archive.ErrUnfinished):
-		return nil
+		return a.CheckLeftovers(ctx)
 	case head.IsLoss(err):
 		return fmt.Errorf("%w, though %w", ErrClusterExists, err)
 	case err == nil && existing.Counter != 0:
