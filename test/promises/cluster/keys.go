@@ -104,6 +104,7 @@ func (t *turn) dropOldKey(fault func()) {
 		t.must(t.heal())
 	}))
 	t.kill(t.all()...)
+	t.Restarted = h.Now()
 	t.must(t.writeKeys("keys", t.keys[0]))
 }
 
