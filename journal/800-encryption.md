@@ -30,3 +30,29 @@ And whoever can write a record to the bucket was sent every write as a peer, so 
 - The rewrite stopped at a section whose length was damaged. The sound ones behind it kept the old key, and would later have been called a wrong key. It now searches for them.
 - `cairn adopt` could not read an encrypted original's head, warned, and went on. That left two homes for one cluster.
 - The old key could leave the head while a node's `inline-chunks` was still under it.
+
+## What it costs
+
+The commands are in [Performance](../docs/performance.md#encryption). The three were run in turn, on a quiet 32-core machine.
+
+| | the commit before | without a key | with one |
+|---|---|---|---|
+| fleet: cores | 3.97, 3.43, 3.50 | 3.52, 3.42, 3.48 | 3.49, 3.38, 3.65 |
+| fleet: p99, ms | 10.4, 6.1, 6.1 | 6.6, 5.8, 5.9 | 6.4, 5.7, 6.8 |
+| heartbeats: µs of CPU a write | 97.4, 81.7, 85.8 | 80.7, 83.1, 87.1 | 85.8, 84.5, 84.3 |
+| heartbeats: thousands a second | 138, 174, 163 | 149, 152, 162 | 156, 162, 176 |
+
+The noise hides the cost, so the nodes were also profiled, once each, on a busy machine. Package `crypt` and the cipher had 2.5% of the samples under the fleet's load, and 2.6% at 20,000 heartbeats a second.
+Neither the full fleet nor a change of key in a large bucket was timed.
+
+## Under faults
+
+The three runs of the plan `encryption` were made with two seeds, and confirmed 279,000 writes. No file showed a key, and a change of key alone held writes up for 0.05 s at most.
+
+One of the six broke `fencing`, in *drop-key-pause-leader*. The check was wrong. That fault ends by restarting every node, and the three requests were the probe of the bucket that the woken leader's *next* process made as it started.
+The history now says when that restart was, and the rule lets only probes after it pass. With that time added, the same history passes. The fault itself is unchanged.
+
+One more run, of three of those faults with `--succession=always`, passed.
+
+test/recovery was also run once with a key in every process's environment, for seven minutes, in which it did not finish. 54 tests passed. Four failed since they read without the key, or use an older build.
+One met [a race](815-entries-that-only-the-head-had.md) that also showed without a key, in three of eight runs.
