@@ -177,7 +177,7 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 
 // encodeHead makes the head the first piece of a message.
 func (w *watchSender) encodeHead() {
-	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
+	w.encoded = appendWatchHead(w.encoded[:0], &w.head)
 	w.pieces = append(w.pieces, w.encoded)
 }
 
