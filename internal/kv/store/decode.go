@@ -96,12 +96,15 @@ func (d *txnDecoder) next(message *[]byte, f *field) bool {
 	return true
 }
 
+// A wholeTxn is a TxnRequest with room for the usual lists.
+type wholeTxn struct {
+	pb.TxnRequest
+	compare          [1]*pb.Compare
+	success, failure [1]*pb.RequestOp
+}
+
 func (d *txnDecoder) txn(b []byte, depth int) *pb.TxnRequest {
-	x := new(struct {
-		pb.TxnRequest
-		compare          [1]*pb.Compare
-		success, failure [1]*pb.RequestOp
-	})
+	x := new(wholeTxn)
 	x.Compare, x.Success, x.Failure = x.compare[:0], x.success[:0], x.failure[:0]
 	for f := (field{}); d.next(&b, &f); {
 		if d.opsLeft--; d.opsLeft < 0 || depth > nestingMax {
@@ -121,8 +124,14 @@ func (d *txnDecoder) txn(b []byte, depth int) *pb.TxnRequest {
 	return &x.TxnRequest
 }
 
+// A wholeCompare is a Compare with room for its usual target.
+type wholeCompare struct {
+	pb.Compare
+	modRevision pb.Compare_ModRevision
+}
+
 func (d *txnDecoder) compare(b []byte) *pb.Compare {
-	x := new(pb.Compare)
+	x := new(wholeCompare)
 	for f := (field{}); d.next(&b, &f); {
 		switch f.tag {
 		case 1<<3 | isNumber:
@@ -136,7 +145,7 @@ func (d *txnDecoder) compare(b []byte) *pb.Compare {
 		case 5<<3 | isNumber:
 			x.TargetUnion = &pb.Compare_CreateRevision{CreateRevision: f.number}
 		case 6<<3 | isNumber:
-			x.TargetUnion = &pb.Compare_ModRevision{ModRevision: f.number}
+			x.TargetUnion, x.modRevision.ModRevision = &x.modRevision, f.number
 		case 7<<3 | isBytes:
 			x.TargetUnion = &pb.Compare_Value{Value: f.bytes}
 		case 8<<3 | isNumber:
@@ -147,7 +156,7 @@ func (d *txnDecoder) compare(b []byte) *pb.Compare {
 			d.failed = true
 		}
 	}
-	return x
+	return &x.Compare
 }
 
 // A wholeOp is a RequestOp with all that it points to.

@@ -89,10 +89,11 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 			return kv
 		}
 	}
-	c := t.cell(i)
-	if c == nil {
+	p := t.page(i)
+	if p == nil {
 		return nil
 	}
+	c := &p[i%pageCells]
 	g, kv := t.generation, c.version.Load()
 	for write := c.write.Load(); write > t.writes; {
 		replaced := g.replaced(write)
@@ -101,12 +102,10 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 	return kv
 }
 
-// cell returns a slot's cell, or nil if it has never been written.
-func (t *versionTable) cell(i slot) *cell {
+// page returns a slot's page, or nil if none of that has ever been written.
+func (t *versionTable) page(i slot) *page {
 	if g := t.generation; g != nil && int(i/pageCells) < len(g.pages) {
-		if p := g.pages[i/pageCells].Load(); p != nil {
-			return &p[i%pageCells]
-		}
+		return g.pages[i/pageCells].Load()
 	}
 	return nil
 }
