@@ -71,7 +71,7 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	}
 
 	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
-	e, b := s.entry(size)
+	e, b := s.entry(size, len(body.Changes))
 	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
 	e.JumpTo, e.parent = body.JumpTo, after.Checksum
 	e.makeChanges(len(body.Changes), e.Changes)
@@ -133,7 +133,7 @@ func (e *Entry) makeChanges(n int, spare []KeyValue) {
 
 // Decode checks and decodes one entry. The entry keeps b.
 func Decode(b []byte) (*Entry, error) {
-	return newEntry().Decode(b)
+	return new(entryWithChange).entry().Decode(b)
 }
 
 // Decode is the function Decode, into the memory of an entry that nobody uses any more.

@@ -1,29 +1,57 @@
 package entry
 
-import "reflect"
+import (
+	"iter"
+	"reflect"
+	"slices"
+)
 
-// A Stock is memory for the next few entries and versions, under 400 KB in all. It changes no answer. The zero
+// A Stock is memory for the next few entries and versions, under 150 KB in all. It changes no answer. The zero
 // one is ready, a nil one allocates each thing when it is asked, and neither may be used by two goroutines at once.
 //
-// Fresh memory is in no cache, and each atomic write waits until all that was stored before it has been fetched. So a
-// write that allocates between atomic writes waits for memory several times over, while allocations in a row wait together.
+// Entries are dropped in the order of their making, so small ones are cut from blocks. That spares the allocator,
+// and the collector has one object to mark where it had dozens. A version may live for ever, and so is an object of its own.
 type Stock struct {
-	entries   Spares[*Entry]
-	encodings [1024 / sizeStepBytes]Spares[[]byte]
-	versions  [len(withRoom)]Spares[roomyVersion]
+	// Neighbours is about how many entries share a block, up to NeighboursMax. One that is held keeps the others alive.
+	Neighbours int
+
+	entries   []entryWithChange
+	encodings []byte
+	previous  []*KeyValue
+	versions  [len(withRoom)]spares[roomyVersion]
+}
+
+const (
+	// NeighboursMax makes blocks of up to 32 KiB, beyond which the allocator takes a lock.
+	NeighboursMax = 64
+	// NeighbourBytesMax is the largest entry that is cut from a block.
+	NeighbourBytesMax = 1 << 10
+)
+
+// cut takes n elements off a block, which it first replaces with one of a given size if it is too short.
+func cut[T any](block *[]T, n, size int) (part []T) {
+	if len(*block) < n {
+		*block = make([]T, max(n, size))
+	}
+	part, *block = (*block)[:n:n], (*block)[n:]
+	return part
+}
+
+func (s *Stock) shares(bytes, changes int) bool {
+	return s != nil && s.Neighbours > 1 && bytes <= NeighbourBytesMax && changes == 1
 }
 
 // sizeStepBytes is the difference between one size in stock and the next.
 const sizeStepBytes = 32
 
-// Spares are things that were allocated in a row. Each is an object of its own, and keeps no other alive.
-type Spares[T any] struct {
+// spares are things that were allocated in a row, so that they waited for fresh memory together.
+type spares[T any] struct {
 	items [16]T
 	left  int
 }
 
-// Take returns one of the things that allocate has made.
-func (s *Spares[T]) Take(allocate func() T) (item T) {
+// take returns one of the things that allocate has made.
+func (s *spares[T]) take(allocate func() T) (item T) {
 	if s.left == 0 {
 		for i := range s.items {
 			s.items[i] = allocate()
@@ -36,23 +64,63 @@ func (s *Spares[T]) Take(allocate func() T) (item T) {
 }
 
 // entry returns an entry with room for one change, and an empty slice with room for just so many bytes.
-func (s *Stock) entry(bytes int) (*Entry, []byte) {
-	i := (bytes - 1) / sizeStepBytes
-	if s == nil || i >= len(s.encodings) {
-		return newEntry(), make([]byte, 0, bytes)
+func (s *Stock) entry(bytes, changes int) (*Entry, []byte) {
+	if !s.shares(bytes, changes) {
+		return new(entryWithChange).entry(), make([]byte, 0, bytes)
 	}
-	b := s.encodings[i].Take(func() []byte { return make([]byte, 0, (i+1)*sizeStepBytes) })
-	return s.entries.Take(newEntry), b[:0:bytes]
+	return cut(&s.entries, 1, s.Neighbours)[0].entry(), cut(&s.encodings, bytes, s.Neighbours*NeighbourBytesMax/2)[:0]
 }
 
-// newEntry returns an entry with room for one change, which is all that most have.
-func newEntry() *Entry {
-	both := new(struct {
-		Entry
-		change [1]KeyValue
-	})
-	both.Changes = both.change[:0]
-	return &both.Entry
+// Previous returns room for the Previous of e's record.
+func (s *Stock) Previous(e *Entry) []*KeyValue {
+	if !s.shares(len(e.encoded), len(e.Changes)) {
+		return make([]*KeyValue, len(e.Changes))
+	}
+	return cut(&s.previous, 1, 2*s.Neighbours)
+}
+
+// An entryWithChange has room for one, which is all that most entries have.
+type entryWithChange struct {
+	Entry
+	change [1]KeyValue
+}
+
+func (e *entryWithChange) entry() *Entry {
+	e.Changes = e.change[:0]
+	return &e.Entry
+}
+
+// DecodeAll is Decode for consecutive entries, of which the small ones share blocks.
+func DecodeAll(encodings [][]byte) (entries []*Entry, err error) {
+	entries = slices.Grow(entries, len(encodings))
+	for run := range Neighbours(encodings) {
+		block := make([]entryWithChange, len(run))
+		for i, b := range run {
+			e, err := block[i].entry().Decode(b)
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
+// Neighbours divides encodings into the runs that may share a block.
+func Neighbours(encodings [][]byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		for rest := encodings; len(rest) > 0; {
+			n := 0
+			for n < min(len(rest), NeighboursMax/2) && len(rest[n]) <= NeighbourBytesMax {
+				n++
+			}
+			n = max(n, 1)
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 // A roomyVersion is a KeyValue, and an empty slice with room for its key and value. Most
@@ -70,7 +138,7 @@ func (s *Stock) version(bytes int) roomyVersion {
 	case s == nil:
 		return withRoom[i]()
 	default:
-		return s.versions[i].Take(withRoom[i])
+		return s.versions[i].take(withRoom[i])
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 const (
@@ -79,8 +80,8 @@ func Pack(b []byte, frames [][]byte) []byte {
 	return b[:len(b)+len(s2.Encode(b[len(b):cap(b)], plain.bytes))]
 }
 
-// Unpack returns the parcel that block is, which keeps block. Each frame is an allocation
-// of its own, because a value that stays live must not pin its neighbours.
+// Unpack returns the parcel that block is, which keeps block. A frame shares
+// its memory with a few small neighbours at most, so one that is held keeps little else alive.
 func Unpack(block []byte, bytesMax int) (*Parcel, error) {
 	if n, err := s2.DecodedLen(block); err != nil || n > bytesMax {
 		return nil, fmt.Errorf("%w: a block of impossible length", codec.ErrCorrupt)
@@ -100,7 +101,13 @@ func Unpack(block []byte, bytesMax int) (*Parcel, error) {
 	}
 	frames, r := make([][]byte, count), codec.NewReader(plain.bytes)
 	for i := range frames {
-		frames[i] = bytes.Clone(r.Bytes())
+		frames[i] = r.Bytes()
+	}
+	for run := range entry.Neighbours(frames) {
+		own := bytes.Join(run, nil)
+		for i, frame := range run {
+			run[i], own = own[:len(frame):len(frame)], own[len(frame):]
+		}
 	}
 	p := New(frames)
 	p.packing.Do(func() { p.packed = block })

@@ -28,7 +28,7 @@ func BenchmarkSwap(b *testing.B) {
 				proposals[i] = &Proposal{Command: swap(nil, 0, value)}
 			}
 			var operands Operands
-			var stock Stock
+			stock := Stock{Stock: entry.Stock{Neighbours: entry.NeighboursMax}}
 			b.ReportAllocs()
 			b.ResetTimer()
 			for n := 0; n < b.N; n += batch {

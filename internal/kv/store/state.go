@@ -109,17 +109,6 @@ func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 // or nil if the change creates the key.
 func (s *State) Apply(e *entry.Entry) (*State, entry.Record) { return s.applyInto(new(State), nil, e) }
 
-// A Stock is an entry.Stock that has states too. The zero one is ready.
-type Stock struct {
-	entry.Stock
-	states entry.Spares[*State]
-}
-
-// Apply is s.Apply, with memory from the stock.
-func (k *Stock) Apply(s *State, e *entry.Entry) (*State, entry.Record) {
-	return s.applyInto(k.states.Take(func() *State { return new(State) }), &k.Stock, e)
-}
-
 func (s *State) applyInto(next *State, stock *entry.Stock, e *entry.Entry) (*State, entry.Record) {
 	mustFollow(e, s.position)
 	*next = *s
@@ -128,7 +117,7 @@ func (s *State) applyInto(next *State, stock *entry.Stock, e *entry.Entry) (*Sta
 	if len(e.Changes) == 0 {
 		return next, record
 	}
-	record.Previous = make([]*entry.KeyValue, len(e.Changes))
+	record.Previous = stock.Previous(e)
 	// The table reports what it replaces in key order. A single change and a range's deletions
 	// are in that order already, so their previous versions need not be looked up.
 	inOrder := strictlyAscending(e.Changes)

@@ -134,6 +134,7 @@ func (a *app) adopt(state *store.State) entry.Position {
 		a.committed, a.published = state, false
 	}
 	a.staged, a.prepared = nil, staged{}
+	a.stock.DropStates()
 	return a.committed.Position()
 }
 

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -159,13 +158,8 @@ func (c *coder) entries(entries *[]*entry.Entry) {
 		c.in.Fail("entries are missing")
 		return
 	}
-	*entries = slices.Grow(*entries, int(n))
-	for _, frame := range c.frames[:n] {
-		e, err := entry.Decode(frame)
-		if c.check(err); err != nil {
-			return
-		}
-		*entries = append(*entries, e)
-	}
+	decoded, err := entry.DecodeAll(c.frames[:n])
+	c.check(err)
+	*entries = decoded
 	c.frames = c.frames[n:]
 }
