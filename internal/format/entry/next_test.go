@@ -18,7 +18,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		given = append(given, b)
 		return b
 	}
-	stocks := [...]*Stock{nil, new(Stock)}
+	stocks := [...]*Stock{nil, {Neighbours: NeighboursMax}}
 	salts := [...]Salt{nil, nil, random.Uint64}
 	var made []*Entry
 	for after := Origin; len(made) < 1000; after = made[len(made)-1].Position {

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"iter"
-	"reflect"
 	"slices"
 )
 
@@ -18,7 +17,7 @@ type Stock struct {
 	entries   []entryWithChange
 	encodings []byte
 	previous  []*KeyValue
-	versions  [len(withRoom)]spares[roomyVersion]
+	versions  [len(withRoom)]spareVersions
 }
 
 const (
@@ -39,28 +38,6 @@ func cut[T any](block *[]T, n, size int) (part []T) {
 
 func (s *Stock) shares(bytes, changes int) bool {
 	return s != nil && s.Neighbours > 1 && bytes <= NeighbourBytesMax && changes == 1
-}
-
-// sizeStepBytes is the difference between one size in stock and the next.
-const sizeStepBytes = 32
-
-// spares are things that were allocated in a row, so that they waited for fresh memory together.
-type spares[T any] struct {
-	items [16]T
-	left  int
-}
-
-// take returns one of the things that allocate has made.
-func (s *spares[T]) take(allocate func() T) (item T) {
-	if s.left == 0 {
-		for i := range s.items {
-			s.items[i] = allocate()
-		}
-		s.left = len(s.items)
-	}
-	s.left--
-	item, s.items[s.left] = s.items[s.left], item
-	return item
 }
 
 // entry returns an entry with room for one change, and an empty slice with room for just so many bytes.
@@ -123,34 +100,24 @@ func Neighbours(encodings [][]byte) iter.Seq[[][]byte] {
 	}
 }
 
-// A roomyVersion is a KeyValue, and an empty slice with room for its key and value. Most
-// share an allocation, so the collector has one object to mark for each key, and a
-// search finds the key's bytes beside the pointer to them.
-type roomyVersion struct {
-	kv   *KeyValue
-	room []byte
+// spareVersions were allocated in a row, and so waited for fresh memory together.
+type spareVersions struct {
+	items [16]roomyVersion
+	left  int
 }
 
 func (s *Stock) version(bytes int) roomyVersion {
-	switch i := (bytes - 1) / sizeStepBytes; {
-	case i >= len(withRoom):
-		return roomyVersion{new(KeyValue), make([]byte, 0, bytes)}
-	case s == nil:
-		return withRoom[i]()
-	default:
-		return s.versions[i].take(withRoom[i])
+	size := (bytes - 1) / sizeStepBytes
+	if s == nil || size >= len(s.versions) {
+		return newVersion(bytes)
 	}
-}
-
-var withRoom = [...]func() roomyVersion{
-	newWith[[32]byte], newWith[[64]byte], newWith[[96]byte], newWith[[128]byte], newWith[[160]byte], newWith[[192]byte],
-	newWith[[224]byte], newWith[[256]byte], newWith[[288]byte], newWith[[320]byte], newWith[[352]byte], newWith[[384]byte],
-}
-
-func newWith[Array any]() roomyVersion {
-	both := new(struct {
-		kv   KeyValue
-		room Array
-	})
-	return roomyVersion{&both.kv, reflect.ValueOf(&both.room).Elem().Bytes()[:0]}
+	spares := &s.versions[size]
+	if spares.left == 0 {
+		for i := range spares.items {
+			spares.items[i] = newOpaqueVersion((size + 1) * sizeStepBytes)
+		}
+		spares.left = len(spares.items)
+	}
+	spares.left--
+	return spares.items[spares.left]
 }
