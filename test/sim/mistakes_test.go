@@ -414,7 +414,7 @@ var mistakes = []mistake{
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a node without a state looks a write's keys up", story: "TestAWriteForTheLastProcessReaches", edits: []edit{
-		{"replication/replica/prefetch.go", "state != nil && ", ""}}},
+		{"replication/replica/prefetch.go", "r.newest() != nil && ", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{

@@ -51,12 +51,14 @@ func BenchmarkSwap(b *testing.B) {
 				}
 				b.StartTimer()
 				for i, e := range entries {
-					for f := range Fetches {
-						if ahead := i + int(Fetches-f); ahead < batch && role == "leader" {
-							l.PrefetchProposal(f, proposals[ahead])
-						} else if ahead < batch {
-							l.PrefetchEntry(f, entries[ahead])
+					if i%prefetchBatch == 0 {
+						prefetcher := l.Prefetcher()
+						if role == "leader" {
+							prefetcher.Proposals(proposals[i : i+prefetchBatch])
+						} else {
+							prefetcher.Entries(entries[i : i+prefetchBatch])
 						}
+						prefetcher.Flush()
 					}
 					if role == "leader" {
 						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, *proposals[i], l.now)

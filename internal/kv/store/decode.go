@@ -96,15 +96,12 @@ func (d *txnDecoder) next(message *[]byte, f *field) bool {
 	return true
 }
 
-// A wholeTxn is a TxnRequest with room for the usual lists.
-type wholeTxn struct {
-	pb.TxnRequest
-	compare          [1]*pb.Compare
-	success, failure [1]*pb.RequestOp
-}
-
 func (d *txnDecoder) txn(b []byte, depth int) *pb.TxnRequest {
-	x := new(wholeTxn)
+	x := new(struct {
+		pb.TxnRequest
+		compare          [1]*pb.Compare
+		success, failure [1]*pb.RequestOp
+	})
 	x.Compare, x.Success, x.Failure = x.compare[:0], x.success[:0], x.failure[:0]
 	for f := (field{}); d.next(&b, &f); {
 		if d.opsLeft--; d.opsLeft < 0 || depth > nestingMax {

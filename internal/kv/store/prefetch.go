@@ -1,134 +1,189 @@
 package store
 
 import (
-	"bytes"
 	"runtime"
+	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/base/prefetch"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// A Fetch is one wait for memory that a write would have. Each needs what the one before has brought:
-// another core decoded the write, and finding its key among millions is three more.
+// prefetchBatch is about as many reads as a processor has under way at once.
+const prefetchBatch = 32
+
+// A Prefetcher brings into the processor's cache what writes will soon look up in a state, or in its successors.
+// It changes no answer.
 //
-// So whoever has a line of writes starts one Fetch for each of the next few, and carries out the first
-// meanwhile. None changes an answer, and any may be left out or made in an earlier state.
-type Fetch int8
+// Finding a key among millions is three waits for memory, each of which needs the one before. Those of
+// different keys are independent, so a batch of them takes little longer than one.
+type Prefetcher struct {
+	state       *State
+	keys        [prefetchBatch]keyHash
+	nonces      [prefetchBatch]uint64
+	nKeys, nIDs int
+}
 
-// The fetches, in order.
-const (
-	fetchWrite Fetch = iota
-	fetchBytes
-	fetchOperations
-	fetchHints
-	fetchCells
-	fetchVersions
-	// Fetches is how many there are.
-	Fetches
-)
+// Prefetcher returns one for s. Its user must call Flush.
+func (s *State) Prefetcher() Prefetcher { return Prefetcher{state: s} }
 
-// prefetchKeysMax is etcd's usual limit on a transaction's operations. The cache would not hold the keys of several larger ones.
-const prefetchKeysMax = 128
-
-func firstFew[T any](all []T) []T { return all[:min(len(all), prefetchKeysMax)] }
-
-// PrefetchProposal starts a fetch for deciding p.
-func (s *State) PrefetchProposal(f Fetch, p *Proposal) {
-	switch f {
-	case fetchWrite:
-		prefetch.Object(p)
-	case fetchBytes:
-		prefetch.As[wholeTxn](p.Command.Txn)
-		prefetch.Slice(p.Command.encoded)
-	case fetchOperations:
-		s.prefetchReceipt(p.ID.Nonce)
-		prefetchOperations(p.Command.Txn)
-	default:
-		var compared []byte
-		for _, c := range firstFew(p.Command.Txn.GetCompare()) {
-			compared = c.GetKey()
-			s.keys.prefetch(f, compared)
+// Proposals adds what deciding them will probably need.
+func (f *Prefetcher) Proposals(proposals []*Proposal) {
+	for batch := range slices.Chunk(proposals, prefetchBatch) {
+		warmRequests(batch)
+		for _, p := range batch {
+			f.nonce(p.ID.Nonce)
+			f.txn(p.Command.Txn)
 		}
-		for _, op := range firstFew(p.Command.Txn.GetSuccess()) {
-			if put := op.GetRequestPut(); put != nil && !bytes.Equal(put.Key, compared) {
-				s.keys.prefetch(f, put.Key)
+	}
+}
+
+// warmRequests reads the first compare and operations of each proposal, a level at a time. Another core decoded them.
+func warmRequests(batch []*Proposal) {
+	var (
+		txns      [prefetchBatch]*pb.TxnRequest
+		compares  [prefetchBatch]*pb.Compare
+		ops       [prefetchBatch]*pb.RequestOp
+		fallbacks [prefetchBatch]*pb.RequestOp
+		puts      [prefetchBatch]*pb.PutRequest
+		sum       byte
+	)
+	for i, p := range batch {
+		txns[i], sum = p.Command.Txn, sum+p.ID.Nonce[0]+byte(len(p.Command.Tokens)+len(p.Caller.Name))
+	}
+	for i, txn := range txns[:len(batch)] {
+		if len(txn.GetCompare()) > 0 {
+			compares[i] = txn.Compare[0]
+		}
+		if len(txn.GetSuccess()) > 0 {
+			ops[i] = txn.Success[0]
+		}
+		if len(txn.GetFailure()) > 0 {
+			fallbacks[i] = txn.Failure[0]
+		}
+	}
+	for i, op := range ops[:len(batch)] {
+		if puts[i] = op.GetRequestPut(); fallbacks[i].GetRequest() != nil {
+			sum++
+		}
+	}
+	for i, put := range puts[:len(batch)] {
+		for _, b := range [...][]byte{compares[i].GetKey(), put.GetKey()} {
+			if len(b) > 0 {
+				sum += b[0]
 			}
 		}
 	}
+	for i, put := range puts[:len(batch)] {
+		sum += warmBytes(put.GetValue()) + byte(compares[i].GetModRevision()) + byte(len(compares[i].GetRangeEnd()))
+	}
+	runtime.KeepAlive(sum)
 }
 
-// prefetchOperations asks for a little more than each, which is where DecodeTxn puts what it points to.
-func prefetchOperations(txn *pb.TxnRequest) {
-	for _, c := range firstFew(txn.GetCompare()) {
-		prefetch.As[wholeCompare](c)
+// warmBytes reads the first cache lines of b. The processor finds the rest of a long one by itself.
+func warmBytes(b []byte) (sum byte) {
+	const lineBytes, bytesMax = 64, 1 << 10
+	b = b[:min(len(b), bytesMax)]
+	for at := 0; at < len(b); at += lineBytes {
+		sum += b[at] + b[min(at+lineBytes, len(b))-1] // b need not start where a line does
 	}
-	for _, op := range firstFew(txn.GetSuccess()) {
-		prefetch.As[wholeOp[pb.RequestOp_RequestPut, pb.PutRequest]](op)
-	}
-	for _, op := range firstFew(txn.GetFailure()) {
-		prefetch.Object(op)
-	}
+	return sum
 }
 
-// PrefetchEntry starts a fetch for applying e.
-func (s *State) PrefetchEntry(f Fetch, e *entry.Entry) {
-	switch f {
-	case fetchWrite:
-		prefetch.Object(e)
-	case fetchBytes:
-		prefetch.Slice(e.Changes)
-		prefetch.Slice(e.Effects)
-	case fetchOperations:
-		if len(e.Effects) > len(RequestID{}.Nonce) && e.Effects[0] == tagReceipt {
-			s.prefetchReceipt([16]byte(e.Effects[1:]))
-		}
-		for i := range firstFew(e.Changes) {
-			kv := &e.Changes[i]
-			prefetch.Slice(kv.Key)
-			if !kv.Value.Large() {
-				prefetch.Slice(kv.Value.Bytes())
-			}
-		}
-	default:
-		for i := range firstFew(e.Changes) {
-			s.keys.prefetch(f, e.Changes[i].Key)
+// txn adds the first keys that a transaction compares or puts. The cache would not hold those of many large ones.
+func (f *Prefetcher) txn(txn *pb.TxnRequest) {
+	compares, ops := txn.GetCompare(), txn.GetSuccess()
+	for _, c := range compares[:min(len(compares), prefetchTxnKeysMax)] {
+		f.key(c.GetKey())
+	}
+	for _, op := range ops[:min(len(ops), prefetchTxnKeysMax)] {
+		if put := op.GetRequestPut(); put != nil {
+			f.key(put.Key)
 		}
 	}
 }
 
-func (s *State) prefetchReceipt(nonce [16]byte) {
-	if open := &s.requests.open; open.segment != nil {
-		prefetch.Object(open.slot(hashNonce(nonce)))
-		prefetch.Object(&open.receipts[min(int(open.to)+int(Fetches), len(open.receipts)-1)])
+// prefetchTxnKeysMax is etcd's usual limit on a transaction's operations.
+const prefetchTxnKeysMax = 128
+
+// Entries adds what applying them will need.
+func (f *Prefetcher) Entries(entries []*entry.Entry) {
+	var sum byte
+	for _, e := range entries {
+		sum += byte(len(e.Bytes()) + len(e.Effects))
+		if len(e.Changes) > 0 {
+			sum += byte(len(e.Changes[0].Key)) + byte(e.Changes[0].Lease)
+		}
+	}
+	for _, e := range entries {
+		sum += warmBytes(e.Bytes())
+	}
+	runtime.KeepAlive(sum)
+	for _, e := range entries {
+		f.entry(e)
 	}
 }
 
-// prefetch starts one of the last three fetches.
-func (t *keyTable) prefetch(f Fetch, key []byte) {
-	if t.hints == nil {
-		return
+func (f *Prefetcher) entry(e *entry.Entry) {
+	if len(e.Effects) > len(RequestID{}.Nonce) && e.Effects[0] == tagReceipt {
+		f.nonce([16]byte(e.Effects[1:]))
 	}
+	for i := range min(len(e.Changes), prefetchTxnKeysMax) {
+		f.key(e.Changes[i].Key)
+	}
+}
+
+func (f *Prefetcher) key(key []byte) {
 	hash := hashKey(key)
-	if f == fetchHints {
-		prefetch.Object(t.hints.set(hash))
+	if f.nKeys > 0 && f.keys[f.nKeys-1] == hash {
 		return
 	}
-	at, found := t.hints.get(hash)
-	switch p := t.versions.page(at); {
-	case !found || p == nil:
-	case f == fetchVersions:
-		prefetch.As[versionAndKey](p[at%pageCells].version.Load())
-	default:
-		prefetch.Object(p) // of which a generation's first write to it makes a copy
+	if f.nKeys == prefetchBatch {
+		f.Flush()
 	}
+	f.keys[f.nKeys] = hash
+	f.nKeys++
 }
 
-// A versionAndKey is as long as a version with a usual key, which lies behind it.
-type versionAndKey struct {
-	_ entry.KeyValue
-	_ [64]byte
+func (f *Prefetcher) nonce(nonce [16]byte) {
+	if f.nIDs == prefetchBatch {
+		f.Flush()
+	}
+	f.nonces[f.nIDs] = hashNonce(nonce)
+	f.nIDs++
+}
+
+// Flush reads what has been added. No loop branches on what it reads itself, which would make it wait.
+func (f *Prefetcher) Flush() {
+	t, keys, nonces := &f.state.keys, f.keys[:f.nKeys], f.nonces[:f.nIDs]
+	f.nKeys, f.nIDs = 0, 0
+	if t.hints == nil || len(keys) < 2 {
+		return
+	}
+	if open := f.state.requests.open.segment; open != nil {
+		for _, hash := range nonces {
+			open.slot(hash).Load()
+		}
+	}
+	for _, hash := range keys {
+		if set := t.hints.set(hash); set != nil {
+			atomic.LoadUint64(&set[0])
+		}
+	}
+	var cells [prefetchBatch]*cell
+	for i, hash := range keys {
+		if at, found := t.hints.get(hash); found {
+			cells[i] = t.versions.cell(at)
+		}
+	}
+	var versions [prefetchBatch]*entry.KeyValue
+	for i, c := range cells[:len(keys)] {
+		if c != nil {
+			versions[i] = c.version.Load()
+		}
+	}
+	warm(versions[:len(keys)])
 }
 
 // warm reads versions, of which any may be nil, and their keys.

@@ -89,11 +89,10 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 			return kv
 		}
 	}
-	p := t.page(i)
-	if p == nil {
+	c := t.cell(i)
+	if c == nil {
 		return nil
 	}
-	c := &p[i%pageCells]
 	g, kv := t.generation, c.version.Load()
 	for write := c.write.Load(); write > t.writes; {
 		replaced := g.replaced(write)
@@ -102,10 +101,12 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 	return kv
 }
 
-// page returns a slot's page, or nil if none of that has ever been written.
-func (t *versionTable) page(i slot) *page {
+// cell returns a slot's cell, or nil if it has never been written.
+func (t *versionTable) cell(i slot) *cell {
 	if g := t.generation; g != nil && int(i/pageCells) < len(g.pages) {
-		return g.pages[i/pageCells].Load()
+		if p := g.pages[i/pageCells].Load(); p != nil {
+			return &p[i%pageCells]
+		}
 	}
 	return nil
 }
