@@ -127,6 +127,14 @@ func (s *State) applyEffects(fx *effects) {
 	s.leases.apply(fx.leases)
 }
 
+// NonceOf returns the nonce of the request that e recorded, or zeros. It is quicker than DedupRecordOf.
+func NonceOf(e *entry.Entry) (nonce [16]byte) {
+	if len(e.Effects) > len(nonce) && e.Effects[0] == tagReceipt {
+		return [16]byte(e.Effects[1:])
+	}
+	return nonce
+}
+
 // DedupRecordOf returns the request that e recorded, if any, and the verdict on it.
 func DedupRecordOf(e *entry.Entry) (RequestID, Result, bool) {
 	if len(e.Effects) == 0 || e.Effects[0] != tagReceipt {

@@ -126,9 +126,7 @@ func (f *Prefetcher) Entries(entries []*entry.Entry) {
 }
 
 func (f *Prefetcher) entry(e *entry.Entry) {
-	if len(e.Effects) > len(RequestID{}.Nonce) && e.Effects[0] == tagReceipt {
-		f.nonce([16]byte(e.Effects[1:]))
-	}
+	f.nonce(NonceOf(e))
 	for i := range min(len(e.Changes), prefetchTxnKeysMax) {
 		f.key(e.Changes[i].Key)
 	}

@@ -386,6 +386,11 @@ func (r *Replica) identify(c *Call) {
 	r.byID[*id] = c
 }
 
+// made reports whether a nonce looks like one of identify's.
+func (r *Replica) made(nonce [16]byte) bool {
+	return binary.LittleEndian.Uint64(nonce[:8]) == uint64(r.Self.Incarnation)
+}
+
 // list keeps a call within callWith's reach, once its attempt is not among the sent.
 func (o *forwarder) list(c *Call) {
 	if c.unlisted && c.proposal != nil {
@@ -396,7 +401,7 @@ func (o *forwarder) list(c *Call) {
 // callWith returns the call that has an id, or nil. Most writes are sent once, under an id that
 // identify made, so most ids say by themselves whose they are.
 func (r *Replica) callWith(id store.RequestID) *Call {
-	if c := r.byID[id]; c != nil || binary.LittleEndian.Uint64(id.Nonce[:8]) != uint64(r.Self.Incarnation) {
+	if c := r.byID[id]; c != nil || !r.made(id.Nonce) {
 		return c
 	}
 	if c := r.sent[binary.LittleEndian.Uint64(id.Nonce[8:])]; c != nil && c.unlisted && c.proposal.ID == id {
@@ -444,7 +449,7 @@ func (r *Replica) hasPublished(index entry.Index) bool {
 
 // finishDecidedBy finishes the call, if it is this node's, that a committed entry decides.
 func (r *Replica) finishDecidedBy(e *entry.Entry) {
-	if len(r.byID)+len(r.sent) == 0 {
+	if len(r.byID) == 0 && (len(r.sent) == 0 || !r.made(store.NonceOf(e))) {
 		return
 	}
 	id, verdict, ok := store.DedupRecordOf(e)
