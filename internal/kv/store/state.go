@@ -107,15 +107,18 @@ func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 // An entry can change one key twice (etcd's check for that has gaps). As in
 // etcd's watches, each change's Previous is then the version before the entry,
 // or nil if the change creates the key.
-func (s *State) Apply(e *entry.Entry) (*State, entry.Record) { return s.applyInto(new(State), nil, e) }
+func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
+	next := *s
+	return &next, s.applyTo(&next, nil, e)
+}
 
-func (s *State) applyInto(next *State, stock *entry.Stock, e *entry.Entry) (*State, entry.Record) {
+// applyTo applies e to a copy of s, which nobody else has seen yet.
+func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.Record {
 	mustFollow(e, s.position)
-	*next = *s
 	record := entry.Record{Entry: e}
 	next.advance(runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects})
 	if len(e.Changes) == 0 {
-		return next, record
+		return record
 	}
 	record.Previous = stock.Previous(e)
 	// The table reports what it replaces in key order. A single change and a range's deletions
@@ -137,7 +140,7 @@ func (s *State) applyInto(next *State, stock *entry.Stock, e *entry.Entry) (*Sta
 	} else {
 		next.editKeys(lastKeyEdits(edits), nil)
 	}
-	return next, record
+	return record
 }
 
 func strictlyAscending(changes []entry.KeyValue) bool {

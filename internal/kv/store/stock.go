@@ -11,6 +11,9 @@ const blockStatesMax = entry.NeighboursMax / 2
 // for long keeps alive its block, and nothing else that it would not have.
 type Stock struct {
 	entry.Stock
+	// SpareBytes is how much a state may keep alive in versions that have been replaced, which makes writes cheaper.
+	SpareBytes int64
+
 	states []State // the rest of last's block
 	last   *State
 	alike  int // how many states in a row have been like the one before. No block is longer
@@ -24,7 +27,10 @@ func (k *Stock) Apply(s *State, e *entry.Entry) (*State, entry.Record) {
 	if len(k.states) == 0 {
 		k.states = make([]State, max(min(k.alike, blockStatesMax), 1))
 	}
-	next, record := s.applyInto(&k.states[0], &k.Stock, e)
+	next := &k.states[0]
+	*next = *s
+	next.keys.versions.spareBytes = k.SpareBytes
+	record := s.applyTo(next, &k.Stock, e)
 	if next.keepsAliveTheSameAs(s) {
 		k.states, k.alike = k.states[1:], k.alike+1
 	} else {

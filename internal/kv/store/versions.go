@@ -27,6 +27,8 @@ type slot uint32
 type versionTable struct {
 	generation *generation
 	writes     uint64 // the number of the last write that it includes
+	// spareBytes is how much the next generation's log may keep alive, if that is more than logShare gives it.
+	spareBytes int64
 	// undone overrides the generation. A view of the past is written here, and so leaves that alone.
 	undone map[slot]*entry.KeyValue
 }
@@ -39,6 +41,11 @@ const (
 	// A generation logs one write for each logShare slots, and at most that share of the table's bytes.
 	// A longer log would keep more replaced versions alive, and a shorter one would copy the pages more often.
 	logShare = 8
+	// With memory to spare it is as little as logShareMin. The recent history holds a state of
+	// every generation that it spans, and the collector follows each cell of each.
+	logShareMin = 2
+	// replacementBytes is a replacement, and its version without the key and value.
+	replacementBytes = 136
 	// Below these a new generation would cost more than it frees.
 	logWritesMin = 128
 	logBytesMin  = 64 << 10
@@ -142,7 +149,8 @@ func (g *generation) end() (last uint64, ended bool) {
 
 // nextGeneration returns a generation that begins with t's versions.
 func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generation {
-	writes := max(slots/logShare, logWritesMin)
+	share := min(max((residentBytes+int64(slots)*replacementBytes)/(t.spareBytes+1)+1, logShareMin), logShare)
+	writes := max(slots/int(share), logWritesMin)
 	pages := (slots + writes + pageCells - 1) / pageCells // every write may be a creation
 	g, last, ended := t.generation, t.writes, false
 	if g != nil {
@@ -155,7 +163,7 @@ func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generatio
 		after:        t.writes,
 		log:          make([]*[logPageWrites]replacement, writes/logPageWrites),
 		made:         make([]bool, pages),
-		logBytesLeft: max(residentBytes/logShare, logBytesMin),
+		logBytesLeft: max(residentBytes/share, logBytesMin),
 	}
 	next.tip.Store(t.writes)
 	if !ended { // so none of its pages can be shared
