@@ -187,15 +187,18 @@ func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generatio
 // ownCell returns a slot's cell, ready to be written.
 func (g *generation) ownCell(i slot) *cell {
 	n := i / pageCells
-	if !g.made[n] {
-		p := new(page)
-		if inherited := g.pages[n].Load(); inherited != nil {
-			copy(p[:], inherited[:])
-		}
-		g.made[n] = true
-		g.pages[n].Store(p)
+	// Without the test for nil the compiler would make its own, by reading the page's first cell, which is in no cache.
+	present := g.pages[n].Load()
+	if present != nil && g.made[n] {
+		return &present[i%pageCells]
 	}
-	return &g.pages[n].Load()[i%pageCells]
+	p := new(page)
+	if present != nil {
+		copy(p[:], present[:])
+	}
+	g.made[n] = true
+	g.pages[n].Store(p)
+	return &p[i%pageCells]
 }
 
 // set puts kv, which may be nil, in a slot.
