@@ -29,6 +29,8 @@ const (
 	baseBytesMax = 384 * mib
 	// smallNodeBytes is the least memory that can spare an eighth for the backlog.
 	smallNodeBytes = 1 << 30
+	// roomyNodeBytes is the least memory of which some is spent only to make the highest rates cheaper.
+	roomyNodeBytes = 8 << 30
 	// fullSizeBytes is the memory at which clients get all of quota.Defaults.
 	fullSizeBytes = 12 << 30
 	// memoryPerStream leaves one client's three quarters of the streams half the memory.
@@ -47,6 +49,7 @@ type budget struct {
 	parcelBytes    int64
 	quoteBytes     int64
 	valueBytes     int64
+	replacedBytes  int64
 	// doubt is why the default of --memory-bytes may be more than the node can have.
 	doubt error
 }
@@ -76,6 +79,10 @@ func (c *Config) splitMemory() {
 	c.budget.indexBytes = share(32, math.MaxInt64)
 	// Large values stay in memory only while the disk cannot take them.
 	c.budget.valueBytes = share(16, math.MaxInt64)
+	// Under load the recent records keep these versions alive anyway.
+	if c.MemoryBytes >= roomyNodeBytes {
+		c.budget.replacedBytes = 128 * mib
+	}
 
 	// To and from the bucket, and the other nodes.
 	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(64, 16*mib))

@@ -14,7 +14,7 @@ func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
 		c := Config{MemoryBytes: memory}
 		c.splitMemory()
 		p, b := &c.Protocol, &c.budget
-		always := b.quota.MemoryBytes + b.indexBytes + b.valueBytes + p.RecentBytes
+		always := b.quota.MemoryBytes + b.indexBytes + b.valueBytes + b.replacedBytes + p.RecentBytes
 		for what, bytes := range map[string]int64{
 			"a leader under heavy writes": always + p.BacklogBytes + p.UploadBytes + b.transferBytes + b.parcelBytes + c.API.Limits[quota.Bytes],
 			"a node in a storm":           always + p.RecentBytes + 3*b.readAheadBytes + 7*c.Watch.QueuedBytes/2 + c.API.Limits[quota.Bytes],
