@@ -1,3 +1,5 @@
+*[741](741-blocks-for-entries-and-states.md) brings the shared blocks back. [740](740-the-stall-was-the-emulators.md) explains the stall, and [742](742-the-tail-was-the-collectors.md) the tail.*
+
 # A shorter step, and what still bounds small writes
 
 Decision: the step stays whole. It publishes in batches, does not read back what it encodes, and takes its memory from a stock. No format changes. 2027-01-08. Stands.

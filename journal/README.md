@@ -86,6 +86,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [523](523-what-bounds-the-rate.md) What bounds the rate of small writes
 - [630](630-a-shorter-step.md) A shorter step, and what still bounds small writes
 - [740](740-the-stall-was-the-emulators.md) The stall was the emulator's
+- [741](741-blocks-for-entries-and-states.md) Blocks for entries and states
+- [742](742-the-tail-was-the-collectors.md) The tail was the collector's
 
 ## The archive, and memory
 

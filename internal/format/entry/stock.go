@@ -21,7 +21,7 @@ type Stock struct {
 }
 
 const (
-	// NeighboursMax makes blocks of up to 32 KiB, beyond which the allocator takes a lock.
+	// NeighboursMax makes blocks of up to 32 KiB. Clearing one then costs more than allocating it, so larger ones would gain nothing.
 	NeighboursMax = 64
 	// NeighbourBytesMax is the largest entry that is cut from a block.
 	NeighbourBytesMax = 1 << 10
