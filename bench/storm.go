@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -301,7 +300,6 @@ func (s *storm) replay(ctx context.Context) error {
 	if err := errors.Join(s.findHistory(ctx), s.emptyCaches()); err != nil {
 		return err
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	log.Printf("  storm: killing the leader after %v", killLeadIn)
 	var term int64
 	record, err := g.Run(s.rate, func(ctx context.Context) error {
@@ -329,12 +327,10 @@ func (s *storm) replay(ctx context.Context) error {
 	if took > latecomersJoin {
 		r.Replaying = newStretch(record, crowd.Joined()+latecomersJoin, crowd.Joined()+took)
 	}
-	diagPrint(record, crowd.Joined(), took)
 	r.FurtherTakeovers = g.Term() - term
 	s.logPasses()
 	log.Printf("  storm: caught up in %.1f s; measuring the floors", r.CatchUp.Max/1000)
-	s.diagEnd()
-	return nil
+	return s.measureFloors(ctx, crowd.ReplayedBytes())
 }
 
 // logPasses repeats what the nodes say their replays waited for.
@@ -367,7 +363,6 @@ func (s *storm) emptyCaches() (err error) {
 
 func (s *storm) stampede(ctx context.Context, crowd *load.Audience) (err error) {
 	g := s.generator
-	s.diag()
 	crowd.Join()
 	if err := wait.Sleep(ctx, latecomersJoin); err != nil {
 		return err

@@ -19,7 +19,7 @@ const (
 	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
 	ownReadAheadBytes = 16 << 20
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
-	cachedScanBytesMax = 32 << 20
+	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 256
 	// decodersMax bounds the cores that decompress for all readers: with more, a
