@@ -28,6 +28,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [532](532-a-snapshot-sent-as-it-is-made.md) A snapshot is sent as it is made, and the other slow calls
 - [660](660-a-snapshot-is-whole-before-it-is-sent.md) A snapshot is whole before any of it is sent
 - [662](662-a-page-of-a-list.md) A page of a list is loaded on several cores, into memory that is used again
+- [771](771-four-calls-slower-than-etcds.md) Four calls that were slower than etcd's
 - [700](700-the-line-of-succession.md) The line of succession: a failover without the bucket
 - [701](701-trusting-disks.md) Trusting disks, and a restart in an outage
 - [737](737-a-check-of-the-line.md) A second reader's check of the line of succession
@@ -133,6 +134,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
 - [661](661-a-pass-that-never-reached-memory.md) A pass that never reached memory, and what bounds a storm
+- [772](772-a-storm-by-the-quarter-second.md) A storm by the quarter second
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
 - [770](770-a-list-that-did-not-end.md) A list that did not end keeps its view and its values
