@@ -76,7 +76,7 @@ type arrival struct {
 	at    protocol.MonoTime
 	since protocol.MonoTime // when its sender took it in
 
-	prefetchedAt protocol.MonoTime // newer writes may bury it afterwards, until it has left the cache
+	prefetched bool
 }
 
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.
@@ -137,7 +137,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 }
 
 func (r *Replica) admit(from head.Member, req *Request) {
-	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age, 0}); {
+	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age, false}); {
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(a, nil)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:

@@ -11,11 +11,11 @@ import (
 // prefetchWrites is how many writes are looked up together.
 const prefetchWrites = 32
 
-// nextWaiting takes the next write from the line. Unless this step has done so already,
+// nextWaiting takes the next write from the line. Unless an earlier one has done so,
 // it first has the keys of those at its end of the line brought into the cache.
 // A node that has just started has no state, yet may get writes that were meant for its last process.
 func (r *Replica) nextWaiting(crowded bool) arrival {
-	if items := r.waiting.items; r.newest() != nil && r.waiting.peek(crowded).prefetchedAt != r.now.Instant {
+	if items := r.waiting.items; r.newest() != nil && !r.waiting.peek(crowded).prefetched {
 		n := min(len(items), prefetchWrites)
 		batch := items[:n]
 		if r.waiting.servesNewest(crowded) {
@@ -23,8 +23,8 @@ func (r *Replica) nextWaiting(crowded bool) arrival {
 		}
 		proposals := make([]*store.Proposal, 0, prefetchWrites)
 		for i := range batch {
-			if a := &batch[i]; a.prefetchedAt != r.now.Instant {
-				a.prefetchedAt, proposals = r.now.Instant, append(proposals, a.Proposal)
+			if a := &batch[i]; !a.prefetched {
+				a.prefetched, proposals = true, append(proposals, a.Proposal)
 			}
 		}
 		prefetcher := r.newest().Prefetcher()
