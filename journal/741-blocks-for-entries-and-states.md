@@ -27,7 +27,8 @@ These are alternating runs on a 32-core machine that ran nothing else, with that
 |---|---|---|---|
 | Entries, encodings, `Previous` lists and states come from blocks | 4.00 µs | 3.54 | The median time to decide and stage a write, with a running leader drawing one of the two for each of 440 steps |
 | Publishing reads only the nonce of another node's write | 0.21, 0.23 µs | 0.11 | Single profiles, of which the last is about a fifth lower throughout |
-| A cell is found without the compiler's test for nil, which read the first cell of its page | 0.11 to 0.17 µs | not measured | The function's own time. [523](523-what-bounds-the-rate.md) had blamed an atomic operation |
+| A page of cells is prefetched whole if the write will copy it. This came after the runs above | 2.67, 2.93, 2.96 µs | 2.54, 2.79, 2.79 | By turns too, in three stretches. It is the wait that [523](523-what-bounds-the-rate.md) had put down to an atomic operation |
+| A cell is found without the compiler's test for nil, which reads the first cell of its page | 2.68, 3.06, 2.86 µs | 2.67, 2.93, 2.96 | The same. No gain shows, and it was our first guess at that wait |
 | A compare of a revision is decoded in one allocation | | not measured | |
 | The generator encodes and parses a compare-and-set by hand, and keeps its timers | 37 µs | 25 | Its own CPU. It sends the same bytes. On the quiet machine it was 46 to 51, and then 37 to 40 |
 
@@ -47,6 +48,9 @@ It hid none. The time moved into the instruction itself, so the limit is probabl
 | a pipeline, with each level a write further ahead; with the whole page of cells | 3.86; 3.97 |
 | the same, with the addresses gathered first; in groups of 8 | 3.61; 3.96 |
 | instructions a level at a time for 32; gathered; gathered for 16 | 4.10; 3.55; 3.46 |
+
+**Smaller things,** by turns against 2.67, 2.93 and 2.96 µs. That base prefetched again for a write that newer ones had buried, which gains nothing: without it they were 2.70, 3.00 and 2.93.
+Prefetching for 16 writes gave 2.68, 2.89 and 2.87. Reading the clock after every eighth write gave 2.64, 2.86 and 2.82, but eight heavy writes would hold up a step.
 
 **One state for each batch,** which 630 proposed, was not built. With blocks, making a state takes about 0.1 µs, which is all that it could save, and each failed compare would have to rebuild one.
 

@@ -13,6 +13,9 @@ import (
 // prefetchBatch is about as many reads as a processor has under way at once.
 const prefetchBatch = 32
 
+// lineBytes is what a processor fetches at a time.
+const lineBytes = 64
+
 // A Prefetcher brings into the processor's cache what writes will soon look up in a state, or in its successors.
 // It changes no answer.
 //
@@ -83,7 +86,7 @@ func warmRequests(batch []*Proposal) {
 
 // warmBytes reads the first cache lines of b. The processor finds the rest of a long one by itself.
 func warmBytes(b []byte) (sum byte) {
-	const lineBytes, bytesMax = 64, 1 << 10
+	const bytesMax = 1 << 10
 	b = b[:min(len(b), bytesMax)]
 	for at := 0; at < len(b); at += lineBytes {
 		sum += b[at] + b[min(at+lineBytes, len(b))-1] // b need not start where a line does
@@ -170,15 +173,25 @@ func (f *Prefetcher) Flush() {
 		}
 	}
 	var cells [prefetchBatch]*cell
+	toCopy := make([]*page, 0, prefetchBatch)
 	for i, hash := range keys {
-		if at, found := t.hints.get(hash); found {
+		at, found := t.hints.get(hash)
+		if found {
 			cells[i] = t.versions.cell(at)
+		}
+		if g := t.versions.generation; cells[i] != nil && !g.owns(at) {
+			toCopy = append(toCopy, g.pages[at/pageCells].Load())
 		}
 	}
 	var versions [prefetchBatch]*entry.KeyValue
 	for i, c := range cells[:len(keys)] {
 		if c != nil {
 			versions[i] = c.version.Load()
+		}
+	}
+	for _, p := range toCopy {
+		for i := 0; p != nil && i < pageCells; i += lineBytes / cellBytes {
+			p[i].write.Load()
 		}
 	}
 	warm(versions[:len(keys)])

@@ -17,7 +17,7 @@ func (t *keyTable) shrink(residentBytes int64) {
 	for i := range g.pages {
 		if p := g.pages[i].Load(); p != nil && p.empty() {
 			g.pages[i].Store(nil)
-			g.made[i] = false
+			g.made[i/64].And(^(1 << (i % 64)))
 		} else if p != nil {
 			t.pagedSlots += pageCells
 		}

@@ -59,8 +59,8 @@ type generation struct {
 	// tip is the number of the last finished write, perhaps with beingWritten or hasSuccessor added.
 	tip atomic.Uint64
 
-	// These belong to whoever has added beingWritten.
-	made         []bool // for each page, whether this generation made it
+	// Only whoever has added beingWritten changes these.
+	made         []atomic.Uint64 // a bit for each page: whether this generation made it
 	logBytesLeft int64
 }
 
@@ -162,7 +162,7 @@ func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generatio
 		pages:        make([]atomic.Pointer[page], pages),
 		after:        t.writes,
 		log:          make([]*[logPageWrites]replacement, writes/logPageWrites),
-		made:         make([]bool, pages),
+		made:         make([]atomic.Uint64, pages/64+1),
 		logBytesLeft: max(residentBytes/share, logBytesMin),
 	}
 	next.tip.Store(t.writes)
@@ -184,19 +184,25 @@ func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generatio
 	return next
 }
 
+// owns reports whether g made a slot's page. If not, its first write there makes a copy.
+func (g *generation) owns(i slot) bool {
+	n := i / pageCells
+	return g.made[n/64].Load()>>(n%64)&1 != 0
+}
+
 // ownCell returns a slot's cell, ready to be written.
 func (g *generation) ownCell(i slot) *cell {
 	n := i / pageCells
 	// Without the test for nil the compiler would make its own, by reading the page's first cell, which is in no cache.
 	present := g.pages[n].Load()
-	if present != nil && g.made[n] {
+	if present != nil && g.owns(i) {
 		return &present[i%pageCells]
 	}
 	p := new(page)
 	if present != nil {
 		copy(p[:], present[:])
 	}
-	g.made[n] = true
+	g.made[n/64].Or(1 << (n % 64))
 	g.pages[n].Store(p)
 	return &p[i%pageCells]
 }
