@@ -5,23 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/test/cluster"
 )
 
 const (
 	// faultLeadIn is the calm before each fault: long enough for a slow put to be in flight.
 	faultLeadIn = 3 * time.Second
-	// A fault lasts at least faultTime, and until writes have flowed for a second.
-	faultTime = 3 * time.Second
 	// afterMending keeps the load up while what the victim held is confirmed. With
 	// no load, the time between two of those stragglers would count as a gap.
 	afterMending = time.Second
@@ -34,7 +35,7 @@ type fault struct {
 	follower  bool
 	cairnOnly bool
 	bucket    func(*emulator.Settings) // what ails it meanwhile, or nil
-	forHeirs  bool                     // it is meant for --succession, and is done only if named
+	ifNamed   bool                     // it needs other flags, so it is not among the defaults
 	wholeZone bool                     // it strikes every node of the victim's zone, and their disks are lost
 	strike    func(ctx context.Context, s *system.System, victim int) error
 }
@@ -63,6 +64,26 @@ func cutOff(ctx context.Context, s *system.System, victim int) error {
 	return errors.Join(s.Cluster.Emulator().SetClient(ctx, s.Cluster.Nodes()[victim].Name, silence), cutFromPeers(ctx, s, victim))
 }
 
+// upgrade stops every node, and starts them all with this source's build.
+func upgrade(ctx context.Context, s *system.System, _ int) error {
+	binary, err := cluster.Build()
+	if err != nil {
+		return err
+	}
+	var stops errgroup.Group
+	for _, n := range s.Cluster.Nodes() {
+		stops.Go(func() error { return n.Stop(ctx) })
+	}
+	if err := stops.Wait(); err != nil {
+		return err
+	}
+	for _, n := range s.Cluster.Nodes() {
+		n.Binary = binary
+		err = errors.Join(err, n.Start())
+	}
+	return err
+}
+
 func slowPuts(s *emulator.Settings) { s.PutLatency = emulator.Exactly(slowPut) }
 
 func noBucket(s *emulator.Settings) { s.Outage = emulator.OutageErrors }
@@ -74,9 +95,10 @@ var faults = []fault{
 	{name: "cut-off", cairnOnly: true, strike: cutOff},
 	{name: "cut-from-followers", cairnOnly: true, strike: cutFromPeers},
 	{name: "kill-slow-puts", cairnOnly: true, bucket: slowPuts, strike: kill},
-	{name: "pause-slow-puts", cairnOnly: true, forHeirs: true, bucket: slowPuts, strike: pause},
-	{name: "kill-outage", cairnOnly: true, forHeirs: true, bucket: noBucket, strike: kill},
-	{name: "pause-outage", cairnOnly: true, forHeirs: true, bucket: noBucket, strike: pause},
+	{name: "pause-slow-puts", cairnOnly: true, ifNamed: true, bucket: slowPuts, strike: pause},
+	{name: "kill-outage", cairnOnly: true, ifNamed: true, bucket: noBucket, strike: kill},
+	{name: "pause-outage", cairnOnly: true, ifNamed: true, bucket: noBucket, strike: pause},
+	{name: "upgrade", cairnOnly: true, ifNamed: true, strike: upgrade},
 	{name: "zone-loss", cairnOnly: true, wholeZone: true, strike: pause},
 	{name: "follower-kill", follower: true, strike: kill},
 	{name: "follower-pause", follower: true, strike: pause},
@@ -96,15 +118,18 @@ type faultTrial struct {
 	// Needless counts takeovers, from the lead-in until all was mended, beyond the
 	// one that a leader's fault calls for.
 	Needless int64 `json:"needless_takeovers"`
+	// LateUploads are the puts and deletes that a paused leader began after it woke, but for its own record.
+	LateUploads []emulator.Request `json:"late_uploads,omitempty"`
 }
 
 type failover struct {
 	options
-	name   string
-	faults []string
-	rounds int
-	calm   time.Duration
-	proxy  bool
+	name    string
+	faults  []string
+	rounds  int
+	calm    time.Duration
+	lasting time.Duration
+	proxy   bool
 }
 
 func failoverCommand() *cobra.Command {
@@ -112,7 +137,8 @@ func failoverCommand() *cobra.Command {
 	cmd := f.command("failover", "Measure the longest gap between confirmed writes through each kind of fault", f.run)
 	f.addSystemFlags(cmd)
 	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed, paused and restarted")
-	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage")
+	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage; with --cairn-binary, also upgrade")
+	cmd.Flags().DurationVar(&f.lasting, "lasting", 3*time.Second, "how long a fault lasts, if writes have by then flowed for a second")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
 	// Stock clients wait seconds for a paused node, and the proxy does not. It is off because etcd's runs have none. Give it
@@ -121,9 +147,9 @@ func failoverCommand() *cobra.Command {
 	return cmd
 }
 
-func faultNames(forHeirs bool) (names []string) {
+func faultNames(ifNamed bool) (names []string) {
 	for _, f := range faults {
-		if forHeirs || !f.forHeirs {
+		if ifNamed || !f.ifNamed {
 			names = append(names, f.name)
 		}
 	}
@@ -148,7 +174,7 @@ func (f *failover) run(ctx context.Context) error {
 	// The proxies that cuts need add a hop, so they are there only for those.
 	f.system.Cairn.Proxies = slices.ContainsFunc(chosen, func(c fault) bool { return strings.HasPrefix(c.name, "cut") })
 	f.report.Failover = &failoverResult{System: f.name}
-	writes := f.rate * (f.calm + time.Duration(f.rounds*len(chosen))*(faultLeadIn+2*faultTime)).Seconds()
+	writes := f.rate * (f.calm + time.Duration(f.rounds*len(chosen))*(faultLeadIn+2*f.lasting)).Seconds()
 	err := f.withSystem(ctx, f.name, writes, func(s *system.System) error {
 		if err := f.useProxy(ctx, s); err != nil {
 			return err
@@ -197,9 +223,10 @@ func (f *failover) stayCalm(g *load.Generator) error {
 // mended and a little longer, but not for all its catching up, which would only fill the disk.
 func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator, c fault) error {
 	before := g.Takeovers()
+	var victim int
 	var struck, mended time.Duration
 	record, err := g.Run(f.rate, func(ctx context.Context) (err error) {
-		if struck, mended, err = c.inflict(ctx, s, g); err != nil {
+		if victim, struck, mended, err = c.inflict(ctx, s, g, f.lasting); err != nil {
 			return err
 		}
 		return wait.Sleep(ctx, afterMending)
@@ -210,38 +237,54 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 	if err == nil {
 		err = g.Flood(1) // to learn the term
 	}
+	var late []emulator.Request
+	if err == nil && s.Cluster != nil && strings.HasPrefix(c.name, "pause") {
+		late, err = uploadsSince(ctx, s.Cluster, victim, time.Now().Add(mended-g.Now()))
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.name, err)
 	}
-	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Takeovers() - before}
+	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Takeovers() - before, late}
 	if !c.follower {
 		trial.Needless = max(0, trial.Needless-1)
 	}
 	f.report.Failover.Faults = append(f.report.Failover.Faults, trial)
 	log.Printf("  %s: longest gap %.0f ms, last watcher p99 %.0f ms, %d takeovers", c.name, trial.Load.LongestGap, trial.Load.LastWatcher.P99, g.Takeovers()-before)
+	for _, r := range late {
+		log.Printf("  after waking, the old leader sent %+v", r)
+	}
 	return nil
 }
 
-func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator) (struck, mended time.Duration, err error) {
+// uploadsSince returns a node's puts and deletes, but for the puts of its own record.
+func uploadsSince(ctx context.Context, c *cluster.Cluster, node int, since time.Time) ([]emulator.Request, error) {
+	name := c.Nodes()[node].Name
+	requests, err := c.Emulator().Log(ctx, since)
+	return slices.DeleteFunc(requests, func(r emulator.Request) bool {
+		uploads := r.Operation == emulator.Delete || r.Operation == emulator.Put && path.Base(r.Object) != name
+		return r.Client != name || !uploads
+	}), err
+}
+
+func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator, lasting time.Duration) (victim int, struck, mended time.Duration, err error) {
 	if c.bucket != nil {
 		usual, err := s.Cluster.Emulator().Settings(ctx)
 		if err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 		ailing := usual
 		c.bucket(&ailing)
 		if err := s.Cluster.Emulator().Set(ctx, ailing); err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 		defer func() { _ = s.Cluster.Emulator().Set(ctx, usual) }() // a dead emulator fails the run anyway
 	}
 	// The jitter keeps the fault from always meeting the same phase of flushes and heartbeats.
 	if err := wait.Sleep(ctx, faultLeadIn+time.Duration(g.Revision()%1000)*slowPut/1000); err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
-	victim, err := s.Leader(ctx)
-	if err != nil {
-		return 0, 0, err
+	if victim, err = s.Leader(ctx); err != nil {
+		return 0, 0, 0, err
 	}
 	if c.follower {
 		victim = (victim + 1) % len(s.Processes)
@@ -250,16 +293,16 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 	victims := c.victims(s, victim)
 	for _, victim := range victims {
 		if err := c.strike(ctx, s, victim); err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 	}
 	if !c.follower {
 		if err := g.AwaitTermAfter(term); err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 	}
-	if err := wait.Sleep(ctx, max(time.Second, struck+faultTime-g.Now())); err != nil {
-		return 0, 0, err
+	if err := wait.Sleep(ctx, max(time.Second, struck+lasting-g.Now())); err != nil {
+		return 0, 0, 0, err
 	}
 	mended = g.Now()
 	for _, victim := range victims {
@@ -269,7 +312,7 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 		}
 		err = errors.Join(err, mend(ctx, s, victim))
 	}
-	return struck, mended, err
+	return victim, struck, mended, err
 }
 
 func (c fault) victims(s *system.System, first int) (all []int) {
