@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 )
 
 // spreadIdleConnections is more than a node has requests in flight.
@@ -43,17 +44,27 @@ func spreadCommand() *cobra.Command {
 func spread(emulators []string) http.Handler {
 	transport := &http.Transport{MaxIdleConnsPerHost: spreadIdleConnections}
 	objects := &httputil.ReverseProxy{Transport: transport, Rewrite: func(r *httputil.ProxyRequest) {
-		r.Out.URL.Scheme, r.Out.URL.Host = "http", emulators[int(crc32.ChecksumIEEE([]byte(r.In.URL.Path)))%len(emulators)]
+		homes := homesOf(r.In.URL.Path, emulators)
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", homes[int(crc32.ChecksumIEEE([]byte(r.In.URL.Path)))%len(homes)]
 	}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !r.URL.Query().Has("list-type") {
 			objects.ServeHTTP(w, r)
-		} else if page, err := listAll(transport, emulators, r); err != nil {
+		} else if page, err := listAll(transport, homesOf(r.URL.Query().Get("prefix"), emulators), r); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		} else {
 			_ = xml.NewEncoder(w).Encode(page)
 		}
 	})
+}
+
+// homesOf returns the emulators that may have the objects under a path. A takeover waits for a listing
+// of the nodes' records. They are kept together, so that it takes one request, as on a real store.
+func homesOf(path string, emulators []string) []string {
+	if strings.Contains("/"+path, "/nodes/") {
+		return emulators[:1]
+	}
+	return emulators
 }
 
 // A listPage has the fields of S3's answer that a node reads.
@@ -64,22 +75,19 @@ type listPage struct {
 	Contents              []listedObject
 }
 
-type listedObject struct{ Key, Size, LastModified string }
+type listedObject struct{ Key, Size, LastModified, ETag string }
 
 // listAll joins the emulators' pages, as far as the one that was cut off first. Their token is a page's last key.
 func listAll(transport http.RoundTripper, emulators []string, r *http.Request) (all listPage, err error) {
-	for _, emulator := range emulators {
-		request := r.Clone(r.Context())
-		request.URL.Scheme, request.URL.Host, request.RequestURI = "http", emulator, ""
-		response, err := transport.RoundTrip(request)
-		if err != nil {
-			return all, err
-		}
-		var page listPage
-		err = xml.NewDecoder(response.Body).Decode(&page)
-		if _ = response.Body.Close(); err != nil {
-			return all, fmt.Errorf("%s answered %s: %w", emulator, response.Status, err)
-		}
+	pages := make([]listPage, len(emulators))
+	var requests errgroup.Group
+	for i, emulator := range emulators {
+		requests.Go(func() error { return listOne(transport, emulator, r, &pages[i]) })
+	}
+	if err := requests.Wait(); err != nil {
+		return all, err
+	}
+	for _, page := range pages {
 		all.Contents = append(all.Contents, page.Contents...)
 		if page.IsTruncated && (!all.IsTruncated || page.NextContinuationToken < all.NextContinuationToken) {
 			all.IsTruncated, all.NextContinuationToken = true, page.NextContinuationToken
@@ -88,4 +96,18 @@ func listAll(transport http.RoundTripper, emulators []string, r *http.Request) (
 	all.Contents = slices.DeleteFunc(all.Contents, func(o listedObject) bool { return all.IsTruncated && o.Key > all.NextContinuationToken })
 	slices.SortFunc(all.Contents, func(a, b listedObject) int { return strings.Compare(a.Key, b.Key) })
 	return all, nil
+}
+
+func listOne(transport http.RoundTripper, emulator string, r *http.Request, page *listPage) error {
+	request := r.Clone(r.Context())
+	request.URL.Scheme, request.URL.Host, request.RequestURI = "http", emulator, ""
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := xml.NewDecoder(response.Body).Decode(page); err != nil {
+		return fmt.Errorf("%s answered %s: %w", emulator, response.Status, err)
+	}
+	return nil
 }

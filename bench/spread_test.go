@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -26,4 +27,23 @@ func TestSeveralEmulatorsAreOneBucket(t *testing.T) {
 		}
 		return b
 	})
+}
+
+func TestOneEmulatorListsTheNodesRecordsWithTheirETags(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the second was asked for %v", r.URL) }))
+	defer other.Close()
+	first := strings.TrimPrefix(emulatortest.Start(t, emulator.Settings{}).Endpoint, "http://")
+	server := httptest.NewServer(spread([]string{first, other.Listener.Addr().String()}))
+	defer server.Close()
+	b, err := s3.Open(t.Context(), "s3://cairn/test?endpoint="+server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	etag, err := b.Put(t.Context(), "nodes/1/a", []byte("record"), bucket.Condition{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if listed, err := b.List(t.Context(), "nodes/1/"); err != nil || len(listed) != 1 || listed[0].ETag != etag {
+		t.Fatalf("got %v, %v; want the ETag %s", listed, err, etag)
+	}
 }
