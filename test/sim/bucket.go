@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ type storage struct {
 	bucketSkew time.Duration // of the clock that dates its objects
 
 	reads, refusedReads int           // that nodes have asked for, listings included
+	recordReads         int           // of one node's record by another
 	readsPerSecond      int           // beyond which they are refused, or 0 for no limit
 	readsPaidAt         time.Duration // when the limit will have made up for those so far
 }
@@ -169,6 +171,9 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 	if name == r.p.node.weather.cannotGet {
 		return nil, "", errUnavailable
+	}
+	if strings.HasPrefix(name, "nodes/") && path.Base(name) != r.p.node.name {
+		r.p.w.recordReads++
 	}
 	var etag string
 	data, err := request(r, ctx, false, func() (data []byte, err error) {

@@ -18,6 +18,8 @@ var inletMistakes = []mistake{
 		{"replication/protocol/inlet.go", "return 2 * c.Heartbeat", "return 20 * c.Heartbeat"}}},
 	{name: "a node that its inlet cannot reach is left there", story: "TestAZoneOutlastsItsInlet", edits: []edit{
 		{"replication/protocol/inlet.go", "if sound && p.via != nil && ", "if false && "}}},
+	{name: "a commit that an inlet loses waits for a heartbeat", story: "TestACommitThatAnInletLoses", edits: []edit{
+		{"replication/protocol/lead.go", " || l.repeatsNews(p)", ""}}},
 	{name: "a voter that the quorum needs is relayed to", story: "TestNoCommitWaitsForAnInlet", edits: []edit{
 		{"replication/protocol/inlet.go", "far && l.quorumOutside(zone)", "far"}}},
 	{name: "a voter takes a relayed message for a sign of life", story: "TestWhatAnInletPassesOnLate", edits: []edit{
@@ -30,15 +32,16 @@ var inletPlans = map[string]plan{
 	"learners": zonedPlan(3, "x", "x", "y", "y", "z", "z"),
 }
 
-// sentDirectly runs for d. It counts the entries that the leader itself sent to each node, and those that were shown.
-func (w *world) sentDirectly(d time.Duration) (sent [nodesMax]int, shown int) {
-	links, from := &w.holder().process.links, w.shown
+// sentDirectly runs for d. It counts the entries that the leader itself sent to each node, and those that it appended.
+func (w *world) sentDirectly(d time.Duration) (sent [nodesMax]int, appended int) {
+	status := w.holder().process.replica.Status
+	links, from := &w.holder().process.links, status().Last.Index
 	before := *links
 	w.runFor(d)
 	for i := range sent {
 		sent[i] = links[i].entriesSent - before[i].entriesSent
 	}
-	return sent, int(w.shown - from)
+	return sent, int(status().Last.Index - from)
 }
 
 // inletOfY has a node of zone x lead, and returns the two of zone y.
@@ -54,7 +57,7 @@ func (w *world) inletOfY() (inlet, behind *node) {
 }
 
 func (w *world) expectOneCrossing() {
-	sent, shown := w.sentDirectly(2 * second)
+	sent, appended := w.sentDirectly(2 * second)
 	into := map[string]int{}
 	for _, n := range w.nodes {
 		if n.zone() != w.holder().zone() {
@@ -62,7 +65,7 @@ func (w *world) expectOneCrossing() {
 		}
 	}
 	for zone, entries := range into {
-		w.expect(shown > 20 && entries <= shown+5, fmt.Sprintf("of %d entries, %d crossed into %s", shown, entries, zone))
+		w.expect(appended > 20 && entries <= appended+5, fmt.Sprintf("of %d entries, %d crossed into %s", appended, entries, zone))
 	}
 }
 
@@ -92,9 +95,9 @@ func TestABusyLeaderHasAnInletInItsOwnZone(t *testing.T) {
 	tell(t, p, func(w *world) {
 		w.makeLeader(w.nodes[0])
 		w.runFor(2 * second)
-		sent, shown := w.sentDirectly(2 * second)
+		sent, appended := w.sentDirectly(2 * second)
 		own := sent[1] + sent[2] + sent[3]
-		w.expect(shown-5 <= own && own <= shown+5, "its learners get one copy from it, and none from another zone")
+		w.expect(appended-5 <= own && own <= appended+5, "its learners get one copy from it, and none from another zone")
 	})
 }
 
@@ -127,6 +130,29 @@ func TestAZoneOutlastsItsInlet(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACommitThatAnInletLosesIsSentAgainAsTheWritesPause(t *testing.T) {
+	p := inletPlans["learners"]
+	p.requestGap = 20 * ms
+	tell(t, p, func(w *world) {
+		inlet, behind := w.inletOfY()
+		w.idle = true
+		w.runFor(200 * ms)
+		leader, status := w.holder(), behind.process.replica.Status
+		// The leader commits before it hears that the entry has arrived.
+		w.path(behind, leader).lag = 5 * ms
+		last := status().Last
+		w.probe(requestTimeout, []*node{leader})
+		for end := w.now + second; status().Last == last; w.runFor(ms / 50) {
+			w.expect(w.now < end, "the entry arrives")
+		}
+		heal := w.cut([]*node{inlet}, []*node{behind})
+		w.runFor(25 * ms)
+		w.expect(behind.process.shown.Position().Index > last.Index, "it shows the entry")
+		w.path(behind, leader).lag = 0
+		heal()
+	})
 }
 
 // expectPromptCommits runs for d, and fails if an entry of the leader's is not shown within 10 ms.

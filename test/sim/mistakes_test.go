@@ -163,7 +163,8 @@ var mistakes = []mistake{
 	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
 		{"replication/protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
 	{name: "an idle leader's heartbeats are relayed", story: "TestARelayThatFailsWhileNothingIsWrittenDeposesNobody", edits: []edit{
-		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
+		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""},
+		{"replication/protocol/lead.go", " || l.repeatsNews(p)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"replication/protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "a successor deletes the parts of the draft", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
@@ -218,7 +219,7 @@ var mistakes = []mistake{
 		{"replication/protocol/halt.go", "if withRecords {", "if false {"}}},
 	{name: "a leader that is cut off puts the head before it has read it", story: "TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall", edits: []edit{
 		{"replication/protocol/lease.go", "l != nil && l.now >= l.backedAt+l.ProgressTimeout", "false"}}},
-	{name: "a put that has landed needs no witness", story: "TestALeaderThatWasCutOffAMomentAgoConfirmsNothing", edits: []edit{
+	{name: "a put that has landed needs no witness", story: "TestALeaderWhosePutWasOnItsWay", edits: []edit{
 		{"replication/protocol/witness.go", "case n.listed, ", "case true, "}}},
 	{name: "the head alone vouches for a read", story: "TestALeaderThatWasCutOffAMomentAgoAnswersNoRead", edits: []edit{
 		{"replication/protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
@@ -295,7 +296,8 @@ var mistakes = []mistake{
 	{name: "two bids make up for a change of voters that was lost", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByAChangeOfVoters", edits: []edit{
 		{"format/head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
 	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatHasReadOfItsSuccessor", edits: []edit{
-		{"replication/protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
+		{"replication/protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""},
+		{"replication/protocol/witness.go", " || m.leader != nil && m.leader.unheard()", ""}}},
 	{name: "a record of the node's own name tells it nothing", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
 		{"replication/protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
 	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{

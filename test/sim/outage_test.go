@@ -381,10 +381,31 @@ func TestALeaderThatCannotPutTheHeadDoesNotHandOverWhenAsked(t *testing.T) {
 	})
 }
 
-// The followers' records land, so the leader takes the fault for its own, and gives way.
-func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) {
+// The followers' records land, but so does the leader's own, and it stays.
+func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) { tellOfOnlyRecords(t, usualPlan(3, 3)) }
+
+// A leader that can take no more writes gives way, in case the fault is its own.
+func TestReadsOutlastTheWritesWhileOnlyTheRecordsCanBePut(t *testing.T) {
 	known.Bug(t, "F96", "not so: every node answers a read")
-	tell(t, usualPlan(3, 3), func(w *world) {
+	p := usualPlan(3, 3)
+	p.outageLease = 0
+	tellOfOnlyRecords(t, p)
+}
+
+func TestALeaderThatAloneCanPutOnlyItsRecordGivesWayWhenWritesStop(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.outageLease, p.requestGap = 2*p.config.Lease, 50*ms
+	tell(t, p, func(w *world) {
+		old := w.holder()
+		old.weather = weather{refusesPuts: true, sparesRecord: true}
+		w.expectGap(3*w.config.Lease, 2*second)
+		w.expect(w.holder() != old, "another leads")
+		w.clearWeather()
+	})
+}
+
+func tellOfOnlyRecords(t *testing.T, p plan) {
+	tell(t, p, func(w *world) {
 		for _, n := range w.nodes {
 			n.weather = weather{refusesPuts: true, sparesRecord: true}
 		}

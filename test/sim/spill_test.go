@@ -356,13 +356,15 @@ func TestTheSeedsReachTheSpill(t *testing.T) {
 		t.Skip("it takes many seconds")
 	}
 	t.Parallel()
+	// One seed in 25 fetches, so of only a hundred too few often would by chance.
+	const hundreds = 4
 	var spilled, fetched int
-	for seed := range uint64(100) {
+	for seed := range uint64(100 * hundreds) {
 		w, _ := runSeed(seed, nil)
 		spilled, fetched = spilled+int(min(w.spilled, 1)), fetched+min(w.spillReads, 1)
 	}
-	t.Logf("%d of 100 seeds spill, and in %d a node fetches from another's spill", spilled, fetched)
-	if spilled < 10 || fetched < 2 {
+	t.Logf("%d of %d seeds spill, and in %d a node fetches from another's spill", spilled, 100*hundreds, fetched)
+	if spilled < 10*hundreds || fetched < 2*hundreds {
 		t.Error("those are too few")
 	}
 }

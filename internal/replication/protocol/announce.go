@@ -94,11 +94,14 @@ func (l *leader) announceWin() {
 	if l.unclaimed() {
 		return
 	}
-	if !w.listed {
+	if !w.listed && !w.announced {
 		if l.now >= w.listAt && !l.noticeOnItsWay() {
 			l.listForWin()
 		}
-		return
+		// Without a notice that read cannot announce the win, so the first that can does not wait for it.
+		if l.noticed == l.epoch || w.checked {
+			return
+		}
 	}
 	if !w.announced && l.announcedByNotice() {
 		w.announced, l.sole = true, l.epoch

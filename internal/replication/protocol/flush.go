@@ -87,7 +87,8 @@ func (l *leader) flush() {
 		}
 	}
 	switch {
-	case !l.mayPutHead():
+	// While writes wait, the check runs beside their upload.
+	case !l.mayPutHead(), l.put == nil && (urgent || l.unclaimed()) && l.mustCheck():
 		l.readHead(l.Heartbeat)
 	case l.put == nil && l.exit == nil && l.unclaimed():
 		l.claimHead()
@@ -149,6 +150,10 @@ func (l *leader) updateHead(urgent bool) {
 	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
 	asked := l.asked != nil && l.asked.counter == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
+		return
+	}
+	if l.mustCheck() {
+		l.readHead(l.Heartbeat)
 		return
 	}
 

@@ -38,12 +38,17 @@ func (m *Machine) headAwaited() bool {
 	if l := m.leader; l != nil {
 		return l.announcing() || l.heldUp()
 	}
-	return m.vacancy != nil && m.put != nil && m.put.outbid || m.chasesHead()
+	return m.vacancy != nil && m.put != nil && (m.put.outbidAt != 0 || m.bidIsSlow()) || m.chasesHead()
 }
 
-// heldUp reports whether writes can be confirmed only by the bucket, and wait for a read that ends a lapse or settles a put.
+// bidIsSlow reports whether a read may well show what became of the bid before its own answer does.
+func (m *Machine) bidIsSlow() bool {
+	return m.now >= m.put.firstSent+m.commonSilence && m.now < m.put.firstSent+m.BucketTimeout && m.put.inFlight > 1
+}
+
+// heldUp reports whether writes can be confirmed only by the bucket, and wait for a read that ends a lapse or a doubt, or settles a put.
 func (l *leader) heldUp() bool {
-	return !l.quorumActive() && (!l.leased() || l.put != nil && l.putOverdue())
+	return !l.quorumActive() && (!l.leased() || l.headReads.answered < l.leaderDoubted() || l.put != nil && l.putOverdue())
 }
 
 // readPause returns the least time between one read and the next of its kind.

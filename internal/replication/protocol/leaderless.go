@@ -101,8 +101,9 @@ func (m *Machine) chasesHead() bool {
 	return m.headMoving && m.lateSince != 0 && m.now < m.lateSince+m.commonSilence && m.head.Voters.Names(m.Self.Name)
 }
 
+// chaseHead reads most often at first, since that put most likely lands soon.
 func (m *Machine) chaseHead() {
-	if m.chasesHead() && m.now >= m.headReads.sent+max(2*m.Heartbeat, m.readPause()) {
+	if m.chasesHead() && m.now >= m.headReads.sent+max(m.Heartbeat/2, (m.now-m.lateSince)/3, m.readPause()) {
 		m.readHeadNow()
 	}
 }
@@ -233,9 +234,10 @@ func (m *Machine) candidateRank(name string, leaving bool) int {
 	return 0
 }
 
-// requestStepDown asks a holder that may be alive, but cannot hear, to give way.
+// requestStepDown asks a holder that may be alive, but cannot hear, to give way. It leaves time for two
+// candidates first, since a winner would have to read the record of every node that had just petitioned.
 func (m *Machine) requestStepDown(v *leaderless) {
-	if !v.stepDownRequested && m.anyHearsLeader(true) && (!m.holderGone() || m.now >= v.since+m.ProgressTimeout) && m.head.Holder != m.Self && !m.head.Released {
+	if !v.stepDownRequested && m.anyHearsLeader(true) && m.now >= v.since+m.commonSilence && m.head.Holder != m.Self && !m.head.Released {
 		v.stepDownRequested = true
 		m.record.Against = m.epoch
 		m.record.Serial++

@@ -54,6 +54,12 @@ func (m *Machine) noticeUnsent() bool {
 	return m.record.Bids != 0 && (n == 0 || m.sending[n-1].record.Serial < m.noticeSerial)
 }
 
+// noticeHinders reports whether this node's last record gives notice of a bid from an earlier head than the winner's, which must then wait.
+func (m *Machine) noticeHinders() bool {
+	last := &m.sending[len(m.sending)-1].record
+	return last.Bids != 0 && last.Seen.Counter-uint64(last.Seen.Epoch) != m.head.Counter-uint64(m.head.Epoch)
+}
+
 // noticeOnItsWay reports whether a put that gives notice is worth waiting for. The next record would only race with it.
 func (m *Machine) noticeOnItsWay() bool { return m.now < m.noticeDue }
 

@@ -52,8 +52,8 @@ const refreshMax = time.Minute
 // deleted. So it is written again, at intervals that grow to refreshMax.
 func (m *Machine) keepRecord() {
 	m.withdrawNotice()
-	refresh := m.now >= m.refreshAt && (m.leader == nil || m.mayPutHead())
-	if m.now >= m.recordAt && !m.bidding() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
+	refresh := (m.now >= m.refreshAt || m.leader != nil && m.leader.triesRecord()) && (m.leader == nil || m.mayPutHead())
+	if m.now >= m.recordAt && !m.bidding() && !m.winnerLists() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
 		m.putRecord()
 	}
 	m.lookForRecord()
@@ -99,10 +99,11 @@ func (m *Machine) putRecord() {
 	})
 }
 
-// lookForRecord reads the record while a takeover waits for a slow put of it, which may land long before it is answered.
+// lookForRecord reads the record while clients wait for a slow put of it, which may land long before it is answered.
+// A leader without voters does not, since every write would pay for those reads.
 func (m *Machine) lookForRecord() {
-	takingOver := m.leader == nil && m.put != nil || m.leader != nil && !m.leader.win.announced
-	if !takingOver || !m.recordAwaited() {
+	rare := m.leader == nil && m.put != nil || m.leader != nil && (!m.leader.win.announced || len(m.head.Voters) > 0)
+	if !rare || !m.recordAwaited() {
 		return
 	}
 	for _, put := range m.sending {
@@ -110,7 +111,7 @@ func (m *Machine) lookForRecord() {
 			continue
 		}
 		put.lookAt = m.now + max(m.Heartbeat, m.readPause())
-		read(m, false, func(done func(head.NodeVersion, error)) { m.env.FindNode(put.record, done) }, func(stored head.NodeVersion, _ error) {
+		read(m, true, func(done func(head.NodeVersion, error)) { m.env.FindNode(put.record, done) }, func(stored head.NodeVersion, _ error) {
 			if stored.ETag != "" && !put.over {
 				m.recordLanded(put, stored)
 			}
@@ -174,6 +175,13 @@ func (m *Machine) bidding() bool {
 		return false
 	}
 	return m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since+m.Heartbeat/2, m.landedAt+m.Heartbeat/10)
+}
+
+// winnerLists reports whether another node has just won, and has yet to serve. It is listing
+// the records, and would need one more trip to read any that changed just now.
+func (m *Machine) winnerLists() bool {
+	serves := m.source != nil && m.source.committed != 0
+	return !serves && m.recorded != 0 && m.halt == nil && m.leader == nil && m.vacancy == nil && m.now < m.epochSince+m.CandidateDelay && !m.noticeHinders()
 }
 
 // recordNow has the record put again, without waiting for a put of it that may hang.

@@ -51,3 +51,22 @@ func (m *Machine) wantsTrial() bool {
 	// A leader that is often late must not cost a put each time.
 	return m.head.Voters.Names(m.Self.Name) && m.landedSent < m.lateSince && m.now >= m.trialSent+m.ProgressTimeout
 }
+
+// refusalsMin is more puts of one head than could have timed out, as they do on a bad link, before their leader gives way.
+const refusalsMin = 5
+
+// headRefused reports whether the bucket keeps turning the head away while this leader goes on taking writes.
+func (l *leader) headRefused() bool {
+	return l.put != nil && l.put.landing == nil && l.put.failures >= refusalsMin && l.accepting() && len(l.head.Voters) > 1 && l.quorumActive()
+}
+
+// triesRecord reports whether such a leader is due to make the same trial as its followers do.
+func (l *leader) triesRecord() bool {
+	return l.headRefused() && l.now >= l.recordSent+2*l.commonSilence
+}
+
+// onlyHeadRefused reports whether it passes that trial too. Theirs then shows no advantage: if it gave
+// way, their bids would likely be refused as well, and nobody would serve.
+func (l *leader) onlyHeadRefused() bool {
+	return l.headRefused() && l.landedInARow >= refusalsMin && l.now < l.landedAt+l.BucketTimeout
+}

@@ -85,5 +85,21 @@ func (m *Machine) backed() bool {
 }
 
 // doubtsPut reports whether the put in doubt may by now be over a head that was put back. It is
-// then repeated only just after a read of the records, so that it seldom begins a second branch.
-func (m *Machine) doubtsPut() bool { return m.put != nil && m.putOverdue() && !m.backed() }
+// then sent only just after a read of the records, so that it seldom begins a second branch.
+func (m *Machine) doubtsPut() bool {
+	return m.put != nil && m.putOverdue() && !m.backed() || m.leader != nil && m.leader.unheard()
+}
+
+// unheard reports whether, since this leader's last head, its voters have been silent for long enough to replace it.
+// It covers only the time until leaderDoubted takes over, since on a slow bucket each read costs writes seconds.
+// While the line is open only an heir is so quick, and it leaves nothing to read.
+func (l *leader) unheard() bool {
+	heardWithin := func(d MonoTime) bool { return l.quorumIs(func(p *peer) bool { return l.now < p.heardAt+d }) }
+	least := l.LeaderTimeoutMin()
+	return !l.bound() && l.now >= l.headSince+least && !heardWithin(least) && heardWithin(2*l.ProgressTimeout)
+}
+
+// mustCheck reports whether that read is owed. No head is made meanwhile, since it could not tell of a lapse before it was sent.
+func (m *Machine) mustCheck() bool {
+	return m.doubtsPut() && m.now >= m.headReads.checkedAt+m.ProgressTimeout
+}

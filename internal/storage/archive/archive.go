@@ -146,7 +146,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),
 	}
-	a.Roster = roster.New(roster.Config{Bucket: b, Logger: o.Logger, Parallelism: o.Parallelism, ReadHead: a.ReadHead, CheckTraced: a.checkTraced})
+	a.Roster = roster.New(roster.Config{Bucket: b, Logger: o.Logger, Parallelism: o.Parallelism, Sleep: o.Sleep, ReadHead: a.ReadHead, CheckTraced: a.checkTraced})
 	return a
 }
 

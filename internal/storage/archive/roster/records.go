@@ -26,7 +26,10 @@ import (
 
 const (
 	// recordAttempts is how often one call tries a record. Among a thousand some always fail.
-	recordAttempts = 4
+	recordAttempts = 5
+	// recordPause lies between those. A bucket that throttles thus gets to allow the read that is owed.
+	// If the call failed instead, the next one's listing would use that read up.
+	recordPause = 125 * time.Millisecond
 	// A running node writes its record every minute. One that is older than another by
 	// staleRecordAge has nothing new to tell, and may be done without if it cannot be read.
 	staleRecordAge = time.Hour
@@ -38,6 +41,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Parallelism bounds the requests that one call has in flight. With 1, none starts a goroutine.
 	Parallelism int
+	// Sleep pauses between attempts.
+	Sleep func(context.Context, time.Duration) error
 	// ReadHead makes one attempt to read the head.
 	ReadHead func(context.Context) (head.Version, error)
 	// CheckTraced fails if a mark must not be put in this bucket.
@@ -177,8 +182,8 @@ func (a *Roster) readEachNode(ctx context.Context, cluster uint64, names []strin
 		err  error
 	}
 	// If more fail than this, the bucket is down or throttles, and the caller should pause.
-	failuresMax := 1 + len(names)/10
-	for range recordAttempts {
+	failuresMax := 2 + len(names)/10
+	for attempt := 1; ; attempt++ {
 		failed = map[string]error{}
 		_ = ordered.Run(ctx, ordered.Limits{Items: a.config.Parallelism}, names, nil, func(ctx context.Context, name string) (answer, error) {
 			node, err := a.ReadNode(ctx, cluster, name)
@@ -196,12 +201,11 @@ func (a *Roster) readEachNode(ctx context.Context, cluster uint64, names []strin
 			}
 			return nil
 		})
-		if len(failed) > failuresMax {
-			break
+		if len(failed) == 0 || len(failed) > failuresMax || attempt == recordAttempts || a.config.Sleep(ctx, recordPause) != nil {
+			return nodes, failed
 		}
 		names = slices.Sorted(maps.Keys(failed))
 	}
-	return nodes, failed
 }
 
 func (a *Roster) passOverRecord(object string, cause error) {

@@ -25,7 +25,7 @@ func (a *Roster) ReplaceNode(n head.Node) (attempt func(context.Context) error) 
 		etag, err := a.config.Bucket.Put(ctx, name, n.Encode(), bucket.Condition{Absent: over == "", ETag: over.(string)})
 		if err != nil {
 			err = fmt.Errorf("put %s: %w", name, err)
-			if known, _ := a.recordTags.Load(name); known != over || !errors.Is(err, bucket.ErrConditionFailed) {
+			if !errors.Is(err, bucket.ErrConditionFailed) || a.learnsOfLater(ctx, name, over.(string)) {
 				return err
 			}
 			var data []byte
@@ -57,6 +57,16 @@ func (a *Roster) ReplaceNode(n head.Node) (attempt func(context.Context) error) 
 		}
 		return err
 	}
+}
+
+// learnsOfLater reports whether a later version of a record than over is known, now or after a pause. A put
+// has usually lost to a copy of itself, whose answer is near, and then needs no read to tell it so.
+func (a *Roster) learnsOfLater(ctx context.Context, name, over string) bool {
+	known := func() bool {
+		etag, _ := a.recordTags.Load(name)
+		return etag != over
+	}
+	return known() || a.config.Sleep(ctx, recordPause) == nil && known()
 }
 
 // recoveredBetween reports whether the head shows a recovery after one mark, and no later than the other.
