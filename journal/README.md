@@ -318,6 +318,9 @@ Each is true of the commits that it names.
 - [580](580-putting-heads-back-at-random.md) Trying to break notices, renewals and zones: heads are put back at random
 - [581](581-what-is-left-of-a-failover.md) What is left of a failover, and why it still takes two puts
 - [582](582-the-stalls-that-a-takeover-reaches.md) A read that was never answered, a follower that was too quick, and the stalls that stay
+- [780](780-half-an-hour-without-the-bucket.md) Half an hour without the bucket
+- [781](781-what-the-records-cost-a-takeover.md) What the nodes' records cost a takeover
+- [782](782-two-stalls-narrowed.md) A leader that is cut off reads before it puts, and one whose record lands stays
 - [490](490-a-refusal-and-a-slow-round-trip.md) Tools refuse a head that was rolled back, and peers wait two seconds to connect
 - [460](460-the-outage-lease.md) A quorum confirms writes for six hours without the bucket
 - [461](461-the-backlog-on-the-disk.md) The backlog waits on the disks, as chunks

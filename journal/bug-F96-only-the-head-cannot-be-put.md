@@ -1,5 +1,7 @@
 # F96: Reads stop if only the head cannot be put (open)
 
+Narrowed by [782](782-two-stalls-narrowed.md).
+
 **Found by** a tester of [F77](bug-F77-a-hand-over-in-an-outage.md)'s fix, with real processes. It is older than that fix.
 
 **How it shows.** The bucket failed every put of the head, and nothing else. After about ten seconds the leader stepped down, nobody could win, and no linearizable read was answered until the fault ended, in four runs of four.
