@@ -88,3 +88,7 @@ func (a *Archive) PutOnce(ctx context.Context, name string, data []byte) error {
 func (a *Archive) ListEncrypted(ctx context.Context, cluster uint64) ([]bucket.Object, error) {
 	return a.listEncrypted(ctx, cluster)
 }
+
+func (a *Archive) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return a.putObject(ctx, name, data, bucket.Condition{Absent: true})
+}

@@ -83,22 +83,56 @@ func (u *uploads) areAllUnder(id crypt.ID) bool {
 	return len(u.byKey) == 0 || len(u.byKey) == 1 && u.byKey[id] > 0
 }
 
-// putObject makes one attempt to upload an object. Its sections go under the current key, however long ago they were packed.
-func (a *Archive) putObject(ctx context.Context, name string, data []byte, condition bucket.Condition) error {
-	if keys := a.opts.Keys; keys != nil && bytes.HasPrefix(data, []byte{encryptedVersion}) {
-		id := firstKey(data)
-		a.uploads.add(id, 1)
-		defer a.uploads.add(id, -1)
-		if id != keys.Current() {
-			if object, _ := a.rekeyed(name, data); object != nil {
-				data = object
-			}
-		}
+// putObject makes one attempt to upload an object.
+func (a *Archive) putObject(ctx context.Context, name string, data []byte, condition bucket.Condition) (err error) {
+	if a.opts.Keys != nil && bytes.HasPrefix(data, []byte{encryptedVersion}) {
+		err = a.putEncrypted(ctx, name, data, condition.Absent)
+	} else {
+		_, err = a.bucket.Put(ctx, name, data, condition)
 	}
-	if _, err := a.bucket.Put(ctx, name, data, condition); err != nil {
+	if err != nil {
 		return fmt.Errorf("put %s: %w", name, err)
 	}
 	return nil
+}
+
+// putEncrypted puts the sections under the current key, however long ago they were packed. Each of its puts
+// has a condition, so that one which lands late cannot bring an old key back over what Rekey has written.
+func (a *Archive) putEncrypted(ctx context.Context, name string, data []byte, onlyIfAbsent bool) error {
+	id := firstKey(data)
+	a.uploads.add(id, 1)
+	defer a.uploads.add(id, -1)
+	if id != a.opts.Keys.Current() {
+		if object, _ := a.rekeyed(name, data); object != nil {
+			data = object
+		}
+	}
+	_, err := a.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
+	if !errors.Is(err, bucket.ErrConditionFailed) {
+		return err
+	}
+	// What is there may have landed late, under an old key.
+	if onlyIfAbsent {
+		return cmp.Or(a.rekeyObject(ctx, bucket.Object{Name: name, Bytes: int64(len(data))}), err)
+	}
+	_, etag, err := a.bucket.Get(ctx, name)
+	if err == nil {
+		_, err = a.bucket.Put(ctx, name, data, bucket.Condition{ETag: etag})
+	}
+	if asChanged(err) == errChanged { // it may have been deleted
+		_, err = a.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
+	}
+	return asChanged(err)
+}
+
+// errChanged is worth another attempt, unlike the errors that it stands for.
+var errChanged = errors.New("an object changed while it was being replaced")
+
+func asChanged(err error) error {
+	if errors.Is(err, bucket.ErrConditionFailed) || errors.Is(err, bucket.ErrNotFound) {
+		return errChanged
+	}
+	return err
 }
 
 // Rekey returns once no object needs any but the current key, which h names. Only the leader may call it.
@@ -116,14 +150,10 @@ func (a *Archive) Rekey(ctx context.Context, h head.Head) error {
 	}
 	return pipeline(ctx, a, objects, weigh, func(ctx context.Context, o bucket.Object) (struct{}, error) {
 		return struct{}{}, a.Retry(ctx, func() error {
-			switch err := a.rekeyObject(ctx, o); {
-			case errors.Is(err, bucket.ErrNotFound):
-				return nil
-			case errors.Is(err, bucket.ErrConditionFailed):
-				return fmt.Errorf("%s changed while it was encrypted anew", o.Name) // so look again
-			default:
+			if err := a.rekeyObject(ctx, o); !errors.Is(err, bucket.ErrNotFound) {
 				return err
 			}
+			return nil
 		})
 	}, func(struct{}) error {
 		progress.advance()
@@ -164,13 +194,13 @@ func (a *Archive) rekeyObject(ctx context.Context, o bucket.Object) error {
 	if !sound || int64(len(data)) != o.Bytes { // what was damaged only on its way here must not be written back
 		again, _, err := a.bucket.Get(ctx, o.Name)
 		if err != nil || !bytes.Equal(again, data) {
-			return cmp.Or(err, bucket.ErrConditionFailed)
+			return cmp.Or(err, errChanged)
 		}
 	}
 	if object != nil {
 		_, err = a.bucket.Put(ctx, o.Name, object, bucket.Condition{ETag: etag})
 	}
-	return err
+	return asChanged(err)
 }
 
 // rekeyedDescription is rekeyed for the inline chunks in a saved log's description.

@@ -173,3 +173,43 @@ func TestRekeyReachesTheSectionsBehindADamagedOne(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A delayer fails each put, and keeps it for land.
+type delayer struct {
+	bucket.Bucket
+	land func()
+}
+
+func (d *delayer) Put(ctx context.Context, name string, data []byte, condition bucket.Condition) (string, error) {
+	d.land = func() { _, _ = d.Bucket.Put(ctx, name, data, condition) }
+	return "", ErrFlaky
+}
+
+func TestAPutThatLandsAfterAChangeOfTheKeyLeavesNoNamedObjectUnderTheOldOne(t *testing.T) {
+	for _, repeated := range []string{"before the change", "after it has landed", "as a part of a draft"} {
+		l := newEncryptedLeader(t)
+		name := objname.Chunk(Must(l.Archive.AllChunks(l.Ctx, l.Latest.Manifest))[0])
+		data, late := l.Contents(name), &delayer{Bucket: l.Bucket}
+		l.Replace(name, nil)
+		if err := New(late, l.Opts).PutOnce(l.Ctx, name, data); !errors.Is(err, ErrFlaky) {
+			t.Fatal(err)
+		}
+		if repeated == "before the change" {
+			Must(0, l.Archive.PutOnce(l.Ctx, name, data))
+		}
+		nameKeys(l, "new", "old")
+		Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+		nameKeys(l, "new")
+		switch late.land(); repeated {
+		case "after it has landed":
+			Must(0, l.Archive.PutOnce(l.Ctx, name, data))
+		case "as a part of a draft":
+			if err := l.Archive.PutIfAbsent(l.Ctx, name, data); !errors.Is(err, bucket.ErrConditionFailed) {
+				t.Fatal(err)
+			}
+		}
+		if crypt.IDOf(l.Contents(name)[SectionHeaderBytes:]) != l.Latest.Encryption[0] {
+			t.Errorf("if it is repeated %s, the object has the old key", repeated)
+		}
+	}
+}
