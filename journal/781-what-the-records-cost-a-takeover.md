@@ -57,7 +57,8 @@ A kill of 1.79 s had once been seen. None of these eighty came near it, and we d
 
 - `TestTheSeedsReachTheSpill` wanted 2 of 100 seeds to fetch from a spill, and 33 of 800 do. So one change of the dice in twelve failed it. It asks the same shares of 400.
 - `sentDirectly` compared the entries sent with those committed, so a burst in its last millisecond counted as sent twice. It compares them with those appended.
-- Two planted mistakes now also remove a new rule that hides them: that an idle leader's heartbeats are relayed, and that the head is put though a record tells of a later one.
+- Three planted mistakes now also remove a new rule that hides them: that an idle leader's heartbeats are relayed, that the head is put though a record tells of a later one,
+  and that an heir which has lost its turn asks for the next at once.
 
 ## Seeds
 

@@ -10,6 +10,8 @@ It now reads the records and the head first, from 200 ms on. While writes wait, 
 `TestALeaderThatWasCutOffAMomentAgoConfirmsNothingOnAHeadThatIsPutBack` led us to it. In 1 seed of 100, before any change, that put named an entry, which the simulation counts as a second history though no client saw it. It is now none of 200.
 That story's put no longer lands, so the planted mistake of a put without a witness has a new one: `TestALeaderWhosePutWasOnItsWayConfirmsNothingOnAHeadThatIsPutBack`.
 
+With real processes, the checker's *head-put-back-at-once* passed with seeds 7801 to 7806. The build before failed `lost-head` with 7801, and passed with 7803 and 7805. It can still fail.
+
 Our first form made the head, and held back only the put. Four seeds of 800 then sent it after a lapse of which it did not tell. Now no head is made before the read.
 The rule only delays a put, which the model of announcements already allows at any time.
 
