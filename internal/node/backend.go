@@ -49,7 +49,7 @@ var _ etcdapi.Batcher = (*member)(nil)
 
 // Start implements etcdapi.Batcher.
 func (m *member) Start(calls []*replica.Call) {
-	m.do(func() {
+	m.doOrGather(callsAreOrdinaryWrites(calls), func() {
 		for _, call := range calls {
 			m.replica.Submit(call)
 		}

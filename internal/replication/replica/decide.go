@@ -285,3 +285,11 @@ func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, l
 		r.reply(from, req, Reply{Busy: true})
 	}
 }
+
+// IsOrdinaryWrite reports whether c is neither a read nor a write that goes ahead of others.
+func (c *Call) IsOrdinaryWrite() bool { return isOrdinaryWrite(c.proposal) }
+
+// IsOrdinaryWrite is the same for a call that another node has forwarded.
+func (r *Request) IsOrdinaryWrite() bool { return isOrdinaryWrite(r.Proposal) }
+
+func isOrdinaryWrite(p *store.Proposal) bool { return p != nil && !urgent(p) }
