@@ -264,6 +264,8 @@ Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says whic
 - [610](610-why-two-syncs-stay.md) Why the log keeps its second sync
 - [611](611-two-proofs-that-proved-nothing.md) Two proofs of a store that proved nothing
 - [541](541-packets-and-wake-ups.md) Packets, wake-ups and stalls in replication
+- [750](750-writes-gather-behind-a-busy-log.md) Writes gather behind a busy log
+- [751](751-what-half-the-cpu-would-take.md) What half the CPU would take: ticks, one thread, and a dozen smaller tries
 - [270](270-attacking-packed-values-and-the-check.md) Attacking packed values, the check of the bucket and the accounts
 - [275](275-ten-times-through-proxies.md) Ten times the fleet, through proxies
 - [280](280-attacking-the-admission-queue.md) Attacking the admission queue
