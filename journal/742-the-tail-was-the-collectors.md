@@ -38,6 +38,11 @@ In the bad run, one stretch of 0.4 s had 22,000 slow writes. It began with no co
 **More room for garbage** makes collections rarer, so we expected a lower p99 and a higher rate. With 4 GiB in place of 1.25 the p99 was 80 and 44 ms against 37 and 26, since each collection did more harm.
 The rate was 170,000 and 163,000 against 147,000 and 172,000, and a node took 6.1 GB against 3.3. A third pair is void: the host withheld minutes of the processors' time, and the rates were 86,000 and 65,000.
 
+## Across a kill
+
+This was not timed again on the quiet machine. In one run at 100,000 a second on a busy one, which held only 95,000 even before the kill, writes stopped for 0.32 s, the p99 was 1.5 s, and no answer was wrong.
+The slowest write took 10.6 s, and was to the settings key. That gets 30 compare-and-sets a second, of which only one can succeed in each round trip, so its writers pile up whenever one takes over 33 ms.
+
 ## What is left
 
 Each of the leader's collections still makes about 2,500 writes slow, which is just under 1% of them, so the p99 has little margin. Go marks on every idle processor, and the write barrier slows the step meanwhile.
