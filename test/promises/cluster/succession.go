@@ -69,27 +69,6 @@ func (t *turn) destroyLeaderForHeir() {
 	t.serve(t.followers, func() { t.wait(outage) })
 }
 
-// guestStart is how long a node that restarts without the bucket may take to serve.
-const guestStart = 10 * time.Second
-
-// restartWithoutBucket ends a node twice in one outage, the second time as a guest. Then every node must serve.
-func (t *turn) restartWithoutBucket(node int, end func(node int)) {
-	t.openLine()
-	for range 2 {
-		end(node)
-		t.must(t.revive())
-		t.wait(guestStart)
-	}
-	t.serve(t.all(), func() { t.wait(outage) })
-}
-
-// crash keeps a node down until its disk is old.
-func (t *turn) crash(node int) {
-	t.kill(node)
-	t.wait(3 * time.Second)
-	t.lost[node] = "old"
-}
-
 // leaveUnclaimedHeir has writes confirmed by an heir of which neither the bucket nor the leader has heard.
 func (t *turn) leaveUnclaimedHeir() {
 	t.openLine()
