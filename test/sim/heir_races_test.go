@@ -168,3 +168,21 @@ func TestAnHeirThatFallsSilentInItsFirstSecondIsReplacedAsSoonAsAnyLeader(t *tes
 		})
 	}
 }
+
+// The lease has yet to lapse, but no change of the voters could land.
+func TestAVoterThatDiesEarlyInAnOutageLeavesTheLineOpen(t *testing.T) {
+	p := outagePlan(5, time.Hour)
+	p.config.Replicas, p.config.Lease = 5, 10*second
+	tellOfHeirs(t, p, always, func(w *world) {
+		w.afterRenewal()
+		old, heal := w.holder(), bucketOutage(w, nil)
+		rest := w.others(old)
+		w.runFor(4 * second)
+		restart := kill(w, rest[0])
+		w.runFor(2 * second)
+		restart = both(restart, kill(w, old))
+		w.awaitService(3*second, rest[1:]...)
+		heal()
+		restart()
+	})
+}

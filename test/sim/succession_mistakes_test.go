@@ -47,6 +47,8 @@ var successionMistakes = []mistake{
 		{"replication/protocol/outage.go", "l.succession.shutProbe == 0", "false"}}},
 	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
 		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}}},
+	{name: "a bound leader sets out to change its voters as an outage begins", story: "TestAVoterThatDiesEarly", edits: []edit{
+		{"replication/protocol/outage.go", " || l.bound())", ")"}}},
 	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
 		{"replication/protocol/liveness.go", " || m.bound() && m.head.Voters.Contains(m.Self)", ""}}},
 	{name: "a guest is given a vote", story: "TestAGuestGetsNoVote", edits: []edit{

@@ -79,8 +79,9 @@ func (l *leader) noteQuorum() {
 // keepsVoters reports whether the voters must stay as they are. In an outage no change can land, and
 // one that waited in force would hold up the writes whenever either set lacked a quorum. It could
 // not even be abandoned if the outage's first put of the head named it, so failing uploads count too.
+// It would also shut the line of succession, just when that is needed.
 func (l *leader) keepsVoters() bool {
-	out := !l.leased() || len(l.spill.chunks) > 0 && l.bucketLate() ||
+	out := !l.leased() || (len(l.spill.chunks) > 0 || l.bound()) && l.bucketLate() ||
 		len(l.uploads) > 0 && l.uploads[0].chunk == nil && l.uploads[0].failures > 1
 	return out && !l.draining && l.outageLeaseLeft() > 0 && l.quorumActiveIn(l.head.Voters)
 }
