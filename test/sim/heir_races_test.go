@@ -186,3 +186,48 @@ func TestAVoterThatDiesEarlyInAnOutageLeavesTheLineOpen(t *testing.T) {
 		restart()
 	})
 }
+
+// Nothing is being uploaded, so the leader has yet to notice the outage.
+func TestAVoterThatSealsInVainInAnUnnoticedOutageIsBroughtBack(t *testing.T) {
+	p := linePlan()
+	p.config.Lease = 10 * second
+	tellOfHeirs(t, p, always, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal := bucketOutage(w, nil)
+		w.sealInVain()
+		w.runFor(second)
+		w.idle = false
+		w.awaitService(mendLimit, w.nodes...)
+		heal()
+	})
+}
+
+// The voter whose turn comes last asks first. While its seals are on their way, the others find an heir among themselves.
+func TestVotersThatHaveSealedForALateTurnFollowNoEarlierOne(t *testing.T) {
+	p := outagePlan(5, time.Hour)
+	p.config.Replicas = 5
+	tellOfHeirs(t, p, always, func(w *world) {
+		old, heal := w.holder(), bucketOutage(w, nil)
+		var line []*node
+		for turn := w.head.Epoch + 1; len(line) < len(w.others(old)); turn++ {
+			line = append(line, slices.DeleteFunc(w.others(old), func(n *node) bool { return n.name != w.head.HolderOf(turn).Name })...)
+		}
+		last := line[3]
+		for _, n := range line[:3] {
+			w.path(n, last).delay = 700 * ms
+		}
+		meet := both(w.partition(line[:1], line[1:3]), w.partition(line[1:2], line[2:3]))
+		restart := kill(w, old)
+		w.runFor(second)
+		meet()
+		w.runFor(2 * second)
+		for _, n := range line[:3] {
+			w.path(n, last).delay = 0
+		}
+		w.awaitService(mendLimit, line...)
+		heal()
+		restart()
+	})
+}

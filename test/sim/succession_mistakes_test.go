@@ -28,7 +28,7 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
 	{name: "an heir takes one seal too few", seed: 331, edits: []edit{
 		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
-	{name: "an heir seals only the present epoch", seed: 84, edits: []edit{
+	{name: "an heir seals only the present epoch", story: "TestVotersThatHaveSealedForALateTurn", edits: []edit{
 		{"replication/protocol/takeover.go", "= a.turn-1,", "= 0,"}}},
 	{name: "a bid seals no turn", story: "TestVotersThatHaveSealedForABid", edits: []edit{
 		{"replication/protocol/takeover.go", ", Through: m.head.LastEpoch()", ""}}},
