@@ -34,6 +34,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [737](737-a-check-of-the-line.md) A second reader's check of the line of succession
 - [790](790-guests.md) Guests: a restart in an outage
 - [791](791-a-seal-in-vain.md) A voter that sealed in vain, and a death in the first second
+- [792](792-a-silent-leader-behind-the-proxy.md) A silent leader behind the proxy, with the line open
 
 ## Clients, and a machine that dies
 
