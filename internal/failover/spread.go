@@ -172,12 +172,7 @@ func (s *stream) isLeftBehind() bool {
 		return false
 	}
 	k := p.picker.Load()
-	if len(k.homes) == 0 || k.nodeFor(s.ctx, nil) == a.picked.Load() || time.Since(s.followedAt) <= followPause {
-		return false
-	}
-	// Among slow nodes an Affinity is driven from one to the next, and its streams would make them slower by following.
-	placed := k.affinityOf(s.ctx).placement.Load()
-	return time.Since(placed.at) >= placed.delay && s.loop.retrier.copyTimeout() == copyTimeoutMin
+	return len(k.homes) > 0 && k.nodeFor(s.ctx, nil) != a.picked.Load() && time.Since(s.followedAt) > followPause
 }
 
 // followAffinity moves s, but only if the next node lets its caller in: a stream outlives its token, and could not be resumed without.
