@@ -45,6 +45,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [142](142-watches-pass-through-the-proxy.md) Watches pass through the proxy, and what else we tried for its speed
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 - [671](671-clients-spread-and-keep-to-their-zone.md) Clients spread, and keep to their zone
+- [761](761-a-crowd-on-starved-nodes.md) A crowd on starved nodes
 - [170](170-watches-that-went-deaf.md) Watches that went deaf: gRPC retried behind our back
 - [171](171-the-proxy-answers-as-a-node-would.md) The proxy answers as a node would
 - [175](175-one-cluster-for-life.md) One cluster for life, and nodes known by their member ids
@@ -154,6 +155,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [56](56-what-gives-way.md) What gives way at ten times the load
 - [57](57-overload.md) Overload that levels off
 - [670](670-a-door-for-overload.md) A door for overload
+- [760](760-the-queue-behind-the-door.md) The queue behind the door
 - [58](58-off-the-leaders-link.md) Taking followers off the leader
 - [215](215-six-million-keys.md) 6,000,000 keys on separate machines
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one

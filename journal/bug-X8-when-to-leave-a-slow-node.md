@@ -53,3 +53,5 @@ Each node has a seventh of a core. With stock clients it has time to spare, and 
 
 So spreading seems to cost these nodes their last margin, perhaps because three of them batch less than two on the one core. The machine was busy, and the runs are few. The test is unchanged, and still marked.
 Next to try: serve `Follow` without a goroutine for each client, since stacks and streams are what the package adds to the heap.
+
+**X6, a fourth time.** [761](761-a-crowd-on-starved-nodes.md) takes the mechanisms away one by one, and corrects this.
