@@ -84,3 +84,17 @@ Fewer processors gain as much, but the idle ones keep writes quick in [a storm](
   We had expected one thread to save a quarter, and it saves a seventh. With Go's own runtime, readers could be coroutines of one poller, but then any that waited for a lock would stop them all.
 - **The CPU at 15,000** is not wake-ups: with ticks, which leave few, a write still costs 580 µs. In a profile at that rate, on an overloaded machine, deliveries took a third,
   of which the kernel had half. Compression took an eighth: a value is compressed to be forwarded, replicated and uploaded, and for each of three caches. Each of those saves bytes on a link or a disk.
+- **The p99** is the disk's. With the nodes' files in memory, and nothing else changed, the median is 1.7 ms and the p99 **4.7**, which would meet the goal. The CPU stays at 3.76 cores.
+  A batch costs four trips to this disk, and on its file system, which has no journal, about half of the syncs also write the inode. [One sync](610-why-two-syncs-stay.md) was built, and can lose data.
+
+Some of each miss comes from sharing a machine. With each node held to four cores of its own (`--cores 4`), it is 3.14 cores, a median of 2.25 ms and a p99 of 5.6.
+v0.2.0 [gains from that too](265-what-a-write-costs-in-wake-ups.md#also-tried), so it meets no goal. This and the run in memory were single runs of 8 s.
+
+We also gave each peer's stream [a thread of its own](750-switches.patch), outside Go's poller, so that a packet would wake one thread and not two. It took 4.13 cores against 4.00, and 10.43 against 10.23.
+
+## Ten times the watchers
+
+    go run ./bench fleet --no-disk-check --bucket-dir /dev/shm --audience 10 --watch-connections 15000 --duration 20s --warm-up 3s
+
+[The earlier try](645-four-times-on-one-machine.md#the-long-run) wanted 30,000 connections of a generator that may open 20,000 files. So here 500,000 watchers share 15,000, with all the keys and 3,000 writes a second.
+In one run the p50 was 3.5 ms, the p99 16.9, the p99.9 26 and the worst 214. The nodes took 6.0 cores, and at most 3.1 GB each. A broadcast to 30,000 watchers took 41 ms, and 187 at worst.
