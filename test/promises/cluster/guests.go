@@ -138,6 +138,29 @@ func (t *turn) startCopy() {
 	})
 }
 
+// showVoidPasses starts a node that has no way to the bucket while the others have, and then in an outage with a pass that has been replaced.
+func (t *turn) showVoidPasses() {
+	node := t.followers[0]
+	refuse := func(what string) {
+		if t.must(t.revive()); t.awaitOK(t.Profile.Serving, node, outage) {
+			t.must(fmt.Errorf("node %d was let in %s", node, what))
+		}
+	}
+	t.awaitReady(node)
+	t.crash(node)
+	t.must(t.node(node).snapshot(t.disk(t.name(node)), t.disk("older")))
+	t.withoutBucket(node)
+	refuse("without an outage")
+
+	t.crash(node)
+	t.must(t.heal())
+	t.openLine()
+	t.wipe(node)
+	t.must(os.Rename(t.disk("older"), t.disk(t.name(node))))
+	t.lost[node] = "old"
+	refuse("by an old pass")
+}
+
 // guestChaos restarts one node again and again in an outage, often before it serves, and with a disk that is
 // sound, old or damaged. The others stall, lose their links and get the bucket for a moment. At the end all crash.
 func (t *turn) guestChaos() {
