@@ -1,0 +1,46 @@
+# The promise check, with guests and encryption
+
+Decision: while the line is open and the bucket is late, a leader begins no change of the voters. The checker has a plan for guests. 2027-01-08. Stands.
+
+## What was found
+
+**With five voters, a follower's death early in an outage shut the line.** In *guest-dead-leader* (seed 8304) a follower was killed 3 s into an outage, and the leader 4 s later.
+Three voters were left, and none served until the bucket was back. Nothing was lost. The leader had set out to drop the dead voter, for which it shuts the line, because `keepsVoters` waited for the lease to lapse or for a spill.
+
+| option | why not, or why |
+|---|---|
+| Call it a limit | The design says that the line is open while the bucket ails, and five voters are there to outlast two deaths. |
+| Keep the voters whenever the bucket ails | Every put to a bucket that is steadily slow counts as ailing, though a change could land there. Not built. |
+| **Keep them while the leader is bound and the bucket is late** | That test adapts to a slow bucket. With `--succession` off nothing changes. The same fault then stopped writes for 0.07 s. |
+
+A voter that dies before the leader has noticed the outage can still leave the line shut, as the manual says.
+
+**Two planted mistakes were no longer caught after that change.** Each now has a story that needs no luck.
+
+- "An heir seals only the present epoch" hung on one seed, and a search of 2,000 more did not catch it. We did not find out whether it had been lost before the change.
+- "A bound leader drops a voter that has sealed for an heir" was mostly hidden by the new rule. Its new story has an idle leader, which has yet to notice the outage.
+
+**The list of promises lagged.** Promise 68 had no word of the pass, and long lists had no promise.
+
+## Runs
+
+The machine was shared, with a load of 30 to 240. The failure above was the only one.
+
+| build | what ran | seeds |
+|---|---|---|
+| d83cd896 | seven of the longest runs; the first four for guests | 43798001 to 43798008; 8301 to 8304 |
+| 35d93e15 with the fix | all 28 runs of every plan but `fast` and `full` | 43832502 to 43832528; 43860101 to 43860129 |
+| df598539 | failovers and lists with `-race`, `clobberfree=1` and 8 GiB, for the store's blocks and longer generations | 8305 |
+| d7af0297 | `fast`, at a mean of 1,864 writes a second; five other runs again | 43895807; 43910715 to 43910728, and 8306 |
+| d7af0297 | the power cuts, at 800 writes a second | 892230 to 892233 |
+
+In `fast`, porcupine gave up on four keys, which the other rules still judged.
+
+## Readings
+
+- No rule was loosened but by one exception: `fencing` allows a write under `/probes/` once the deposed process has been killed. That is its successor's test of the bucket. Only *drop-key-\** claim it, and two tests bound it. We accept it.
+- The store's blocks are never reused. A version that the collector takes for bytes is made in one place, and points only into itself.
+
+## Not checked
+
+A guest on a full disk, a recovery while a guest runs, and a guest with 4 GB.
