@@ -65,4 +65,4 @@ A kill of 1.79 s had once been seen. None of these eighty came near it, and we d
 Of 20,000 fresh ones, 78003261 failed. Over 20 s into a slow restore, and 30 s after the last takeover, a follower held 15,078 bytes where the model allows 14,824. We did not find out why.
 
 Of 30,000 in which heads are put back, 78204300 failed. A node that halted a second time replaced the description of a log that it had saved. `SaveLog` looks for that object and then puts it with no condition, so two saves can overlap.
-We did not mend that. Both seeds pass on the build before, which draws other dice. Neither showed a lost write or a wrong answer.
+That put now has a condition (`TestOfTwoSavesOfALogThatOverlapTheFirstStays`). Both seeds pass on the build before, which draws other dice. Neither showed a lost write or a wrong answer.

@@ -59,7 +59,13 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 	if err := a.putWithRetries(ctx, p.name, p.object); err != nil {
 		return err
 	}
-	return a.putWithRetries(ctx, name+savedDescription, l.Encode())
+	err := a.Retry(ctx, func() error {
+		return a.putObject(ctx, name+savedDescription, l.Encode(), bucket.Condition{Absent: true})
+	})
+	if errors.Is(err, bucket.ErrConditionFailed) {
+		return nil
+	}
+	return err
 }
 
 // SavedLogs returns the descriptions of the saved logs, but for damaged ones.
