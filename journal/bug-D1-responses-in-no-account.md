@@ -19,6 +19,9 @@ where it counted as two, and the rest are refused with 429. The peak was then 37
 `TestSmallEventsThatAreNotReadAsJSONStayWithinTheMemory` in test/abuse no longer requires that all 8,000 be let in. It asks from eight addresses, so as to fill the whole limit, and waits for the events to pile up.
 It fails without the fix. The cost is a fifth as many JSON streams: about 1,600 for one client at 512 MiB, and 39,000 at 12 GiB. Each may carry many watches.
 
+On a busy machine that test once got only 458 watches. A stream was charged in three steps, and the last could refuse it. So a burst filled the limit with streams that were nearly in, and those then turned each other away.
+The last step now only counts (`TestAJSONStreamThatHasBeenChargedForIsNotRefused`). Ten bursts side by side got 919 to 1,792 watches before, and 1,998 to 2,125 after, with a peak of 425 to 450 MiB.
+
 **Attacked.** Twenty JSON watchers at a proxy with 8 MiB in flight each got all of 25 events of up to 1 MiB, in order. But clients that read everything can meet the cost above: see [U1](bug-U1-a-write-behind-lists-at-a-proxy.md).
 
 **D3, attacked** with real processes. JSON watches filled the limit of a node and of a proxy three times over. Each that was let in got its event, and all places came back.

@@ -345,3 +345,14 @@ func TestAWatchOfPythonsRequestsIsRefusedSoThatItRaises(t *testing.T) {
 		}
 	}
 }
+
+// The fourth's charge passes its client's share of 30, as the last one's may.
+func TestAJSONStreamThatHasBeenChargedForIsNotRefused(t *testing.T) {
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Streams: 40}})
+	for i, want := range []int{http.StatusOK, http.StatusOK, http.StatusOK, http.StatusOK, http.StatusTooManyRequests} {
+		request := must(http.NewRequestWithContext(t.Context(), "POST", "http://"+f.address+"/v3/watch", strings.NewReader(watchOfA)))
+		if got := must(http.DefaultClient.Do(request)).StatusCode; got != want {
+			t.Fatalf("watch %d got %d, want %d", i+1, got, want)
+		}
+	}
+}

@@ -224,6 +224,10 @@ func (s *Frontend) interceptGatewayStream(
 	return payingWatch{stream, s, ctx}, nil
 }
 
+// isGateways reports whether the gateway made a call. If a stream that has been charged for could still be refused,
+// a burst of them would fill the limit, and then turn each other away.
+func isGateways(ctx context.Context) bool { return connectionOf(ctx) == nil }
+
 // A payingWatch waits for room before it takes in a large response, and keeps that until the JSON
 // has been written. Events cannot be dropped once they are at hand, as other responses can.
 type payingWatch struct {

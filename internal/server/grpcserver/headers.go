@@ -215,7 +215,9 @@ func (c *Call) admit(r request) (err error) {
 		return err
 	}
 	c.conn.pacing.known = c.conn.pacing.known || !c.account.Anonymous()
-	if err := c.account.Take(quota.Streams, 1); err != nil {
+	if c.method.streams && s.options.Admitted != nil && s.options.Admitted(lasting{c}) {
+		c.account.Force(quota.Streams, 1)
+	} else if err := c.account.Take(quota.Streams, 1); err != nil {
 		return s.options.OverLimit(err)
 	}
 	if r.cost > metadataBytesFree {
