@@ -102,11 +102,7 @@ func (a *Archive) putEncrypted(ctx context.Context, name string, data []byte, on
 	id := firstKey(data)
 	a.uploads.add(id, 1)
 	defer a.uploads.add(id, -1)
-	if id != a.opts.Keys.Current() {
-		if object, _ := a.rekeyed(name, data); object != nil {
-			data = object
-		}
-	}
+	data = a.underCurrentKey(name, data)
 	_, err := a.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
 	if !errors.Is(err, bucket.ErrConditionFailed) {
 		return err
@@ -115,7 +111,10 @@ func (a *Archive) putEncrypted(ctx context.Context, name string, data []byte, on
 	if onlyIfAbsent {
 		return cmp.Or(a.rekeyObject(ctx, bucket.Object{Name: name, Bytes: int64(len(data))}), err)
 	}
-	_, etag, err := a.bucket.Get(ctx, name)
+	there, etag, err := a.bucket.Get(ctx, name)
+	if firstKey(there) == a.opts.Keys.Current() { // which may have just changed. Rekey will leave this ETag as it is.
+		data = a.underCurrentKey(name, data)
+	}
 	if err == nil {
 		_, err = a.bucket.Put(ctx, name, data, bucket.Condition{ETag: etag})
 	}
@@ -123,6 +122,15 @@ func (a *Archive) putEncrypted(ctx context.Context, name string, data []byte, on
 		_, err = a.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
 	}
 	return asChanged(err)
+}
+
+func (a *Archive) underCurrentKey(name string, data []byte) []byte {
+	if firstKey(data) != a.opts.Keys.Current() {
+		if object, _ := a.rekeyed(name, data); object != nil {
+			return object
+		}
+	}
+	return data
 }
 
 // errChanged is worth another attempt, unlike the errors that it stands for.

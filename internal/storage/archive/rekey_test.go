@@ -213,3 +213,21 @@ func TestAPutThatLandsAfterAChangeOfTheKeyLeavesNoNamedObjectUnderTheOldOne(t *t
 		}
 	}
 }
+
+func TestACopyFromBeforeAChangeOfTheKeyDoesNotReplaceOneFromAfter(t *testing.T) {
+	l := newEncryptedLeader(t)
+	name := l.Names(objname.ChunksPrefix)[0]
+	data, overtaken := l.Contents(name), false
+	l.Bucket.Intercept(func(_, object string) error {
+		if object == name && !overtaken {
+			overtaken = true
+			nameKeys(l, "new", "old")
+			Must(0, l.Archive.PutOnce(l.Ctx, name, data))
+		}
+		return nil
+	})
+	Must(0, l.Archive.Retry(l.Ctx, func() error { return l.Archive.PutOnce(l.Ctx, name, data) }))
+	if crypt.IDOf(l.Contents(name)[SectionHeaderBytes:]) != l.Latest.Encryption[0] {
+		t.Error("the object has the old key")
+	}
+}
