@@ -391,3 +391,30 @@ func TestAWinnerWhoseRecordIsSlowConfirmsNothingThoughItHearsAFollower(t *testin
 		w.runFor(w.config.Lease)
 	})
 }
+
+// It checked the head just before it was replaced, and with so long a ProgressTimeout that check still counts.
+func TestALeaderThatCanReadOnlyTheRecordsRepeatsNoPutOnceTheyTellOfASuccessor(t *testing.T) {
+	p := rollbackPlan(3)
+	p.config.ProgressTimeout, p.config.Lease = 6*second, 60*second
+	tell(t, p, func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		old.weather.refusesPuts = true
+		last := w.head
+		w.until("it puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch, last.Skipped}] != 0 })
+		hear := deafness(w, old)
+		w.runFor(700 * ms)
+		old.weather.cannotGet = objname.Head
+		heal := both(hear, muteness(w, old))
+		w.awaitService(2*second, w.others(old)...)
+		w.runFor(second)
+		newest := w.head
+		w.replaceHead(last)
+		old.weather.refusesPuts = false
+		w.runFor(3 * second)
+		w.expect(w.head.Counter == last.Counter, "the head stays as it was put back")
+		w.clearWeather()
+		heal()
+		w.replaceHead(newest)
+	})
+}

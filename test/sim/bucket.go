@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +31,9 @@ type storage struct {
 	strayAt   time.Duration // when the last put that is late or hung will be over
 
 	bucketSkew time.Duration // of the clock that dates its objects
+
+	slowChunks []*slowChunk // that are being put
+	collisions int
 
 	reads, refusedReads int           // that nodes have asked for, listings included
 	recordReads         int           // of one node's record by another
@@ -73,7 +77,9 @@ type weather struct {
 	sparesRecord bool
 	losesRecord  bool          // they alone fail
 	slowRecord   time.Duration // they alone take this much longer
-	cannotGet    string        // the name of one object
+	// collidingChunks is how much longer a put of a chunk takes. Those of one name that overlap in that time all fail.
+	collidingChunks time.Duration
+	cannotGet       string // the name of one object
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -213,6 +219,11 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		n.delayed.prefix = ""
 		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
 	}
+	if slow := r.p.node.weather.collidingChunks; slow > 0 && strings.HasPrefix(name, "chunks/") {
+		if err := r.riskCollision(ctx, name, slow); err != nil {
+			return "", err
+		}
+	}
 	if r.p.node.weather.losesRecord && strings.HasPrefix(name, "nodes/") {
 		return "", errUnavailable
 	}
@@ -228,6 +239,25 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		return r.p.landPut(name, data, cond)
 	}
 	return request(r, ctx, true, func() (string, error) { return r.p.landPut(name, data, cond) })
+}
+
+type slowChunk struct {
+	name string
+	err  error
+}
+
+func (r remote) riskCollision(ctx context.Context, name string, d time.Duration) error {
+	w, own := r.p.w, &slowChunk{name: name}
+	for _, rival := range w.slowChunks {
+		if rival.name == name {
+			own.err, rival.err = bucket.ErrConflict, bucket.ErrConflict
+			w.collisions++
+		}
+	}
+	w.slowChunks = append(w.slowChunks, own)
+	err := r.p.sleep(ctx, d)
+	w.slowChunks = slices.DeleteFunc(w.slowChunks, func(c *slowChunk) bool { return c == own })
+	return cmp.Or(err, own.err)
 }
 
 func (r remote) Delete(ctx context.Context, name string) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // The part of replica.Env that is about the bucket, and the keeper.
@@ -33,6 +34,9 @@ func (p *process) HeadChanged(h head.Head) {
 func (p *process) ReadHead(done func(head.Version, error)) {
 	// This goes round the archive, whose decoding of heads would take a third of a run.
 	ask(p, done, func() (head.Version, error) {
+		if p.node.weather.cannotGet == objname.Head {
+			return head.Version{}, errUnavailable
+		}
 		v, err := request(remote{p}, p.ctx, false, func() (head.Version, error) { return p.w.head, nil })
 		if err != nil {
 			return v, err

@@ -231,3 +231,28 @@ func TestVotersThatHaveSealedForALateTurnFollowNoEarlierOne(t *testing.T) {
 		restart()
 	})
 }
+
+// Two heirs fall out of step by chance. Four do so only if each that loses stands back for longer.
+func TestFourHeirsOnSlowLinksSettleOnOne(t *testing.T) {
+	p := outagePlan(5, time.Hour)
+	p.config.Replicas, p.config.Lease, p.requestGap = 5, time.Minute, 500*ms
+	tellOfHeirs(t, p, always, func(w *world) {
+		rest, heal := w.others(w.holder()), bucketOutage(w, nil)
+		delay := func(d time.Duration) {
+			for _, from := range rest {
+				for _, to := range w.others(from) {
+					w.path(from, to).delay = d
+				}
+			}
+		}
+		delay(900 * ms)
+		restart := kill(w, w.holder())
+		for end := w.now + 25*second; w.turnsTaken == 0; w.runFor(10 * ms) {
+			w.expect(w.now < end, "one of them has taken its turn")
+		}
+		delay(0)
+		w.awaitService(mendLimit, rest...)
+		heal()
+		restart()
+	})
+}

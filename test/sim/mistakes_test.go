@@ -162,9 +162,8 @@ var mistakes = []mistake{
 		{"replication/protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
 		{"replication/protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
-	{name: "an idle leader's heartbeats are relayed", story: "TestARelayThatFailsWhileNothingIsWrittenDeposesNobody", edits: []edit{
-		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""},
-		{"replication/protocol/lead.go", " || l.repeatsNews(p)", ""}}},
+	{name: "an idle leader's heartbeats are relayed", story: "TestLearnersKeepAnIdleLeader", edits: []edit{
+		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"replication/protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "a successor deletes the parts of the draft", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
@@ -295,9 +294,8 @@ var mistakes = []mistake{
 		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
 	{name: "two bids make up for a change of voters that was lost", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByAChangeOfVoters", edits: []edit{
 		{"format/head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
-	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatHasReadOfItsSuccessor", edits: []edit{
-		{"replication/protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""},
-		{"replication/protocol/witness.go", " || m.leader != nil && m.leader.unheard()", ""}}},
+	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatCanReadOnlyTheRecords", edits: []edit{
+		{"replication/protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
 	{name: "a record of the node's own name tells it nothing", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
 		{"replication/protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
 	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
@@ -449,6 +447,8 @@ var mistakes = []mistake{
 		{"replication/protocol/leaderless.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
 		{"replication/protocol/leaderless.go", "p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true))", "p != nil"}}},
+	{name: "copies of a chunk go on colliding", story: "TestASlowChunkGoesUpThough", edits: []edit{
+		{"replication/protocol/upload.go", " && !u.collided", ""}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
 		{"replication/protocol/stepdown.go", "l.cancelUploads()", ""}}},
 }

@@ -140,3 +140,21 @@ func TestARelayThatFailsWhileNothingIsWrittenDeposesNobody(t *testing.T) {
 		heal()
 	})
 }
+
+func TestLearnersKeepAnIdleLeaderThoughEveryRelayFails(t *testing.T) {
+	p := usualPlan(5, 3)
+	p.config.DirectBytes = 0
+	tell(t, p, func(w *world) {
+		w.runFor(second)
+		w.idle = true
+		w.runFor(second)
+		learners := w.learners()
+		heal := w.cut(slices.DeleteFunc(w.others(w.holder()), func(n *node) bool { return slices.Contains(learners, n) }), learners)
+		for end := w.now + 2*second; w.now < end; w.runFor(10 * ms) {
+			for _, n := range learners {
+				w.expect(n.process.replica.Route().Leader != "", "the learners keep their leader")
+			}
+		}
+		heal()
+	})
+}

@@ -38,9 +38,8 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
 	{name: "an heir forgets when a quorum was last heard", story: "TestHeirsThatSleptForALease", edits: []edit{
 		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
-	{name: "an heir that has lost its turn asks for the next at once", story: "TestTwoHeirsOnASlowLink", edits: []edit{
-		{"replication/protocol/leaderless.go", ", v.yieldUntil)", ")"},
-		{"replication/protocol/leaderless.go", "max(due, m.heirDue)", "due"}}},
+	{name: "an heir that has lost its turn asks for the next at once", story: "TestFourHeirsOnSlowLinks", edits: []edit{
+		{"replication/protocol/leaderless.go", ", v.yieldUntil)", ")"}}},
 	{name: "a voter forgets the outage lease at an heir's first word", story: "TestTheOutageLeaseOutlastsAnHeir", edits: []edit{
 		{"replication/protocol/heir.go", "line.Until == 0", "false"}}},
 	{name: "a bound leader leaves a sealed voter out until the bucket is back", story: "TestAVoterThatSealedForAnHeirWho", edits: []edit{

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"errors"
 	"sort"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
@@ -48,6 +50,7 @@ type upload struct {
 	inFlight int
 	cancels  []func() // for the copies that were sent since none was in flight
 	failures int
+	collided bool // the store has refused a copy for overlapping another, and might so refuse them all
 	retryAt  MonoTime
 	chunk    *head.Chunk // once it is up
 }
@@ -84,7 +87,7 @@ func (l *leader) resend() bool {
 		case u.inFlight == 1 && oldest:
 			// One request that hangs would hold up all the chunks behind it, so it gets a
 			// second beside it. A huge entry may well be slow, and is not built twice.
-			if l.now >= u.retryAt && u.size <= l.chunkSizeMax() {
+			if l.now >= u.retryAt && u.size <= l.chunkSizeMax() && !u.collided {
 				l.send(u)
 			}
 		}
@@ -144,6 +147,7 @@ func (l *leader) send(u *upload) {
 		case u.chunk != nil: // the other copy won
 		case err != nil:
 			u.failures++
+			u.collided = u.collided || errors.Is(err, bucket.ErrConflict)
 			u.retryAt = l.now + l.backoff(u.failures)
 			l.logger.Debug("an upload failed", "after", u.after, "error", err)
 		default:
