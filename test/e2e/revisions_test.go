@@ -35,12 +35,17 @@ func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T
 	// Leave the block room for 3,000 writes, before the billion that a leader keeps in reserve.
 	b, err := s3.Open(ctx, c.BucketURL())
 	must(t, err)
-	data, _, err := b.Get(ctx, "revisions")
-	must(t, err)
+	var data []byte
+	must(t, cluster.Await(ctx, "a get, which the emulator may fail", func(ctx context.Context) (err error) {
+		data, _, err = b.Get(ctx, "revisions")
+		return err
+	}))
 	ledger, err := head.DecodeLedger(data)
 	must(t, err)
 	ledger.Own[0].End = start + 1e9 + 3000
-	must(t, errorOf(b.Put(ctx, "revisions", ledger.Encode(), bucket.Condition{})))
+	must(t, cluster.Await(ctx, "a put", func(ctx context.Context) error {
+		return errorOf(b.Put(ctx, "revisions", ledger.Encode(), bucket.Condition{}))
+	}))
 	for range 3 {
 		must(t, errorOf(c.AddNode()))
 	}
