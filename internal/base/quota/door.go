@@ -39,6 +39,8 @@ type Door struct {
 	opensAt  int               // the look, unless more are refused
 	trialAt  int               // the look at which the next trial begins
 	least    int64             // that the limit may be
+	unsent   int64             // at the last look,
+	unsentAt int               // and the look at which that last changed
 }
 
 // PatientWritesMax is how many writes etcd lets wait before it refuses any. So many are no overload, but a heavy client's turn.
@@ -144,11 +146,7 @@ func (d *Door) look(stopped bool, commitTook time.Duration) {
 // queueGrows reports whether the queue is too long, and has grown by an eighth since. It
 // is measured only when it has just moved, since commits through the bucket come in lumps.
 func (d *Door) queueGrows(stopped, moved bool, lately int64) bool {
-	underWay := d.underWay.Load()
-	if d.Unsent != nil {
-		underWay += d.Unsent()
-	}
-	switch {
+	switch underWay := d.underWay.Load() + d.movingUnsent(); {
 	case stopped:
 		d.shortest, d.judgeAt = 0, d.looks+restartLooks
 	case underWay <= max(lately, PatientWritesMax):
@@ -160,4 +158,18 @@ func (d *Door) queueGrows(stopped, moved bool, lately int64) bool {
 		return d.looks > d.judgeAt && underWay > d.shortest+d.shortest/8
 	}
 	return false
+}
+
+// movingUnsent returns Unsent, or 0 if that stands still. Its client has then stopped, and others' writes do not wait behind those.
+func (d *Door) movingUnsent() int64 {
+	if d.Unsent == nil {
+		return 0
+	}
+	if unsent := d.Unsent(); unsent != d.unsent {
+		d.unsent, d.unsentAt = unsent, d.looks
+	}
+	if d.looks >= d.unsentAt+queueLooks {
+		return 0
+	}
+	return d.unsent
 }

@@ -93,3 +93,17 @@ func TestADoorNarrowsWhenItIsTheResponsesThatPileUp(t *testing.T) {
 		t.Errorf("it is full for their client: %t; for others: %t", d.IsFull(-unsent), d.IsFull(0))
 	}
 }
+
+func TestAClientThatHasStoppedDoesNotMakeAnothersTurnAnOverload(t *testing.T) {
+	const heavy = 3000
+	d := &Door{Unsent: func() int64 { return 6000 }}
+	stretch{looks: 10, offered: 1, capacity: 1}.play(d)
+	for look := range 30 {
+		for range heavy - d.underWay.Load() {
+			if !d.Enter(0) {
+				t.Fatalf("at look %d a write was refused behind %d", look, d.underWay.Load())
+			}
+		}
+		stretch{looks: 1, capacity: 1000}.play(d)
+	}
+}
