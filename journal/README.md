@@ -312,6 +312,7 @@ Each is true of the commits that it names.
 - [2027-01-06](run-2027-01-06-what-the-fixes-cost.md) What the fixes cost, 6 January 2027
 - [730](730-checking-succession-zones-and-overload.md) The promise check, with succession, inlets and overload
 - [830](830-checking-guests.md) The promise check, with guests and encryption
+- [835](835-trying-to-break-the-door-and-conditional-puts.md) Trying to break the door, the takeover and conditional puts
 - [825](825-trying-to-break-encryption-and-guests.md) Trying to break encryption, guests and long lists
 - [731](731-a-second-reading-of-changed-tests.md) A second reading of the tests that changed
 
