@@ -20,7 +20,8 @@ where it counted as two, and the rest are refused with 429. The peak was then 37
 It fails without the fix. The cost is a fifth as many JSON streams: about 1,600 for one client at 512 MiB, and 39,000 at 12 GiB. Each may carry many watches.
 
 On a busy machine that test once got only 458 watches. A stream was charged in three steps, and the last could refuse it. So a burst filled the limit with streams that were nearly in, and those then turned each other away.
-The last step now only counts (`TestAJSONStreamThatHasBeenChargedForIsNotRefused`). Ten bursts side by side got 919 to 1,792 watches before, and 1,998 to 2,125 after, with a peak of 425 to 450 MiB.
+Ten bursts side by side got 919 to 1,792 watches. Counting the last step without refusing gave about 2,050, but could use up what is kept for modest clients, and a put was refused.
+The last two steps are now one (`TestAJSONStreamThatHasBeenChargedForIsNotRefused`).
 
 **Attacked.** Twenty JSON watchers at a proxy with 8 MiB in flight each got all of 25 events of up to 1 MiB, in order. But clients that read everything can meet the cost above: see [U1](bug-U1-a-write-behind-lists-at-a-proxy.md).
 

@@ -209,7 +209,7 @@ func (s *Frontend) interceptGatewayStream(
 	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	account := ctx.Value(bodyKey{}).(*gatewayBody).account
-	weight := min(gatewayStreamWeight, account.Share(quota.Streams)/4) // a tiny limit must let one in
+	weight := 1 + min(gatewayStreamWeight, account.Share(quota.Streams)/4) // a tiny limit must let one in
 	if err := account.Take(quota.Streams, weight); err != nil {
 		return nil, LimitError(err)
 	}
@@ -224,7 +224,7 @@ func (s *Frontend) interceptGatewayStream(
 	return payingWatch{stream, s, ctx}, nil
 }
 
-// isGateways reports whether the gateway made a call. If a stream that has been charged for could still be refused,
+// isGateways reports whether the gateway made a call. Its streams are charged in one step, or
 // a burst of them would fill the limit, and then turn each other away.
 func isGateways(ctx context.Context) bool { return connectionOf(ctx) == nil }
 

@@ -65,6 +65,7 @@ type Call struct {
 	inboxSpace [1]*buffer
 	halfClosed bool
 	compressed bool  // its headers name an encoding
+	prepaid    bool  // see Options.Prepaid
 	idle       bool  // RecvMsg waits, and for no message in particular
 	bodyLeft   int64 // of its content-length; negative if it has none
 	listener   Listener
@@ -159,7 +160,7 @@ func (c *Call) finish(err error, now time.Duration) (wrote bool) {
 	c.finished.Store(true)
 	c.room.Swap(nil).Release()
 	c.account.Release(quota.Bytes, c.charged)
-	c.account.Release(quota.Streams, 1)
+	c.releaseStream()
 	switch {
 	case c.ended:
 		return false

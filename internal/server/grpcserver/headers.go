@@ -215,14 +215,14 @@ func (c *Call) admit(r request) (err error) {
 		return err
 	}
 	c.conn.pacing.known = c.conn.pacing.known || !c.account.Anonymous()
-	if c.method.streams && s.options.Admitted != nil && s.options.Admitted(lasting{c}) {
-		c.account.Force(quota.Streams, 1)
-	} else if err := c.account.Take(quota.Streams, 1); err != nil {
-		return s.options.OverLimit(err)
+	if c.prepaid = c.method.streams && s.options.Prepaid != nil && s.options.Prepaid(lasting{c}); !c.prepaid {
+		if err := c.account.Take(quota.Streams, 1); err != nil {
+			return s.options.OverLimit(err)
+		}
 	}
 	if r.cost > metadataBytesFree {
 		if err := c.charge(r.cost); err != nil {
-			c.account.Release(quota.Streams, 1)
+			c.releaseStream()
 			return err
 		}
 	}
@@ -230,6 +230,12 @@ func (c *Call) admit(r request) (err error) {
 		c.deadline = time.Now().Add(r.timeout)
 	}
 	return nil
+}
+
+func (c *Call) releaseStream() {
+	if !c.prepaid {
+		c.account.Release(quota.Streams, 1)
+	}
 }
 
 // A headerBlock collects what the encoder writes.

@@ -28,13 +28,13 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All are required but HTTP, LongHeaders, Admitted, and Vet if no account is anonymous.
+// Options configures a Server. All are required but HTTP, LongHeaders, Prepaid, and Vet if no account is anonymous.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
 	Account func(context.Context) (*quota.Account, error)
-	// Admitted reports whether a streaming call is part of a request that has been let in. Its stream is then counted, but not refused.
-	Admitted func(context.Context) bool
+	// Prepaid reports whether a streaming call has been counted as a stream already.
+	Prepaid func(context.Context) bool
 	// OverLimit turns an account's refusal into the error for its client.
 	OverLimit func(error) error
 	// Vet is called when a call with an anonymous account announces a message of more
