@@ -10,7 +10,8 @@ An upload that has been told of a conflict now gets no second copy. It took 14 s
 
 **A paused client got an honest heavy one refused.** Its 6,000 unsent responses took no place, but they made the queue too long, so another's 3,000 writes looked like growth. Those refusals then kept the door narrow until a trial.
 In 200 plays of the door alone, they went on for 4 to 10 s. Beside 1,500 unsent there were none. A count that has not changed for 0.4 s is now left out (`TestAClientThatHasStoppedDoesNotMakeAnothersTurnAnOverload`).
-In an overload it should change at every look. We did not repeat [the benchmark](760-the-queue-behind-the-door.md).
+In an overload it should change at every look. We ran [the benchmark](760-the-queue-behind-the-door.md) with gRPC's client only on four cores in all, three times each by turns.
+Before, 55, 61 and 60% were confirmed, and 165, 135 and 9,495 calls failed. After, it was 72, 72 and 68%, with 9,893, 1,077 and 1,289. The generator itself lagged by 1 to 4 s, so that does not tell the two apart.
 
 **A copy from before a change of the key could replace one from after.** Had that put landed late, it would have brought the old key back, since nothing changes the ETag of an object that has the new one
 (`TestACopyFromBeforeAChangeOfTheKeyDoesNotReplaceOneFromAfter`). A late put of a saved log's description could do so too. That got its condition [for another reason](781-what-the-records-cost-a-takeover.md#seeds).
