@@ -315,6 +315,7 @@ Each is true of the commits that it names.
 - [835](835-trying-to-break-the-door-and-conditional-puts.md) Trying to break the door, the takeover and conditional puts
 - [825](825-trying-to-break-encryption-and-guests.md) Trying to break encryption, guests and long lists
 - [731](731-a-second-reading-of-changed-tests.md) A second reading of the tests that changed
+- [820](820-the-last-figures.md) The last figures of the release, beside both earlier versions and etcd
 
 ## Removing faults by design
 

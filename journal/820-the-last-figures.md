@@ -1,0 +1,41 @@
+# 820: The last figures of the release
+
+Every run is here, in its order, and none was repeated to improve it. Each checked every answer, and each audit passed. 2027-01-08. [The manual](../docs/performance.md) has the commands.
+
+Each sitting had a fresh virtual machine of 32 cores that ran nothing else, with 64 GB or more of its memory written to beforehand. "Waited" is the core-seconds that the host withheld.
+
+## The fleet, at 7df82881
+
+Today's generator drove all four, and each Cairn had its own emulator. The benchmark cannot read v0.1.0's head, so for that build we took the wait for the voters out of `System.AwaitReady`.
+The ten seconds come soon after the loading, so Cairn is uploading a snapshot meanwhile. No run waited over 18 s, of 400 to 1,100 used.
+
+| in each of three rounds | p99, ms | p99.9 | cores | peak GB | loading, s |
+|---|---|---|---|---|---|
+| 7df82881 | 7.93, 7.50, 7.43 | 12.6, 12.2, 11.6 | 3.97, 3.95, 3.92 | 2.89, 2.86, 3.05 | 15.2, 13.0, 13.6 |
+| v0.2.0, f87f8f7 | 8.81, 8.76, 8.49 | 13.7, 14.0, 13.6 | 5.50, 5.80, 5.71 | 2.78, 2.66, 2.72 | 17.8, 18.0, 17.0 |
+| v0.1.0, 1084cf2 | 13.8, 12.8, 14.1 | 20.4, 19.3, 19.2 | 8.13, 8.08, 8.74 | 6.06, 6.15, 6.03 | 16.2, 16.0, 16.2 |
+| etcd | 23.6, 27.4, 23.0 | 34.2, 41.8, 37.0 | 10.6, 11.2, 10.9 | 2.37, 2.37, 2.38 | 36.9, 48.0, 39.3 |
+
+**The manual had flattered us.** It set today's p99 beside 12.6 ms for v0.2.0 and 40 for etcd, and gave etcd 3.1 GB, all from other sittings and longer runs.
+Side by side the p99 is 14% below v0.2.0's, and etcd needs the least memory. The median is no better than v0.1.0's.
+
+At 15,000 a second, in one run: a median of 6.0 ms, a p99 of 19.4 and a worst of 96, on 10.2 cores. v0.2.0's 950 µs a write is from an earlier sitting.
+
+## Heartbeats
+
+| build | for | writes a second | slowest second | µs a write | waited; used |
+|---|---|---|---|---|---|
+| d7c5ae76 | ten minutes | 133,449 | 81,394 | 89 | **4,542**; 11,114 |
+| 7df82881 | 10 s | 184,107 | 177,811 | 83 | 8; 441 |
+| v0.2.0 | 10 s | 57,326 | 47,095 | 287 | 1; 572 |
+| 7df82881 | 10 s | 199,955 | 191,769 | 80 | 1; 449 |
+| v0.2.0 | 10 s | 55,800 | 48,774 | 294 | 1; 572 |
+
+The ten minutes had 104, 107, 125, 127, 140, 142, 149, 147, 147 and 146 thousand a second. A node's memory levelled off at 4.0 GB, and the bucket was 0.4 to 1.8 s behind.
+**[The stall](740-the-stall-was-the-emulators.md) did not come** in 80 million writes, where it had come every 23 million.
+The rate is below [630](630-a-shorter-step.md)'s 166,000. We blame the host, since a write took less CPU than then, but had no time for a quiet run that would show it.
+
+| d7c5ae76 at 100,000 a second, ms | median; p99; worst | across a kill: gap; p99; worst | waited; used |
+|---|---|---|---|
+| before the ten minutes | 48; 226; 7,973 | 228; 349; 6,005 | **506**; 614 |
+| after them | 12; 59; 204 | 256; 269; 985 | **131**; 779 |
