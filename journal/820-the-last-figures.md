@@ -30,6 +30,7 @@ At 15,000 a second, in one run: a median of 6.0 ms, a p99 of 19.4 and a worst of
 | v0.2.0 | 10 s | 57,326 | 47,095 | 287 | 1; 572 |
 | 7df82881 | 10 s | 199,955 | 191,769 | 80 | 1; 449 |
 | v0.2.0 | 10 s | 55,800 | 48,774 | 294 | 1; 572 |
+| etcd, in the next sitting | 10 s | 16,205 | 15,241 | 942 | 2; 968 |
 
 The ten minutes had 104, 107, 125, 127, 140, 142, 149, 147, 147 and 146 thousand a second. A node's memory levelled off at 4.0 GB, and the bucket was 0.4 to 1.8 s behind.
 **[The stall](740-the-stall-was-the-emulators.md) did not come** in 80 million writes, where it had come every 23 million.
@@ -39,3 +40,28 @@ The rate is below [630](630-a-shorter-step.md)'s 166,000. We blame the host, sin
 |---|---|---|---|
 | before the ten minutes | 48; 226; 7,973 | 228; 349; 6,005 | **506**; 614 |
 | after them | 12; 59; 204 | 256; 269; 985 | **131**; 779 |
+
+A lone put took 1.37 ms against etcd's 1.52, at 7df82881: `bench calls --ways direct --calls put --rounds 3`.
+
+## The three failures and the upgrade, at full size
+
+These are of 7df82881, in one sitting, and no run waited over 8 s. There was time for twelve and six deaths, where twenty of each were asked for.
+
+| the leader is | p99 to the last watcher, ms | longest gap between writes, ms |
+|---|---|---|
+| killed | 167, 179, 212, 172, 140, 136, 235, 199, 206, 302, 146, 218 | 188, 195, 217, 188, 160, 153, 238, 210, 213, 309, 160, 227 |
+| unplugged behind the proxy, with no failed call | 308, 365, 628, 383, 447, 406 | 335, 375, 572, 368, 433, 375 |
+| killed while puts take 2 s | 3,019, 2,573, 3,242 | 2,920, 2,471, 3,088 |
+| paused for 20 s | 20,281 | 417 |
+| upgraded from v0.2.0, with the others | 12,747 | 11,309 |
+
+- The pause and the upgrade ran side by side, as two clusters on the one machine.
+- From its waking until it voted again, the emulator's log had no put or delete by the paused leader but of its own record. That filter is new, and has not been seen to find anything.
+- The upgrade raised the term by two, and every other fault by one. We did not trace that, nor where its 11 s go. With 3,000 keys it takes 7 s, so most of it is not the data.
+- The storm's hour, 10.8 million writes, was written in 207 s. The watchers had all 239 GB after 45.1 s, where pushing the bytes takes 16.6 s and downloading them 14.9.
+  Writes went on at 3,003 a second, with a p99 of 9.4 ms against 6.2. Each node read the history 1.1 times, the nodes took 15.5 cores, and there was no further takeover.
+
+## Not run
+
+Ten minutes, or 100,000 a second, on a quiet host. A third run of the heartbeats. The whole of `bench calls`. A killed leader with `--succession=always`. The full fleet with encryption.
+Later commits, which change the door and JSON streams, were not timed.
