@@ -41,6 +41,41 @@ In `fast`, porcupine gave up on four keys, which the other rules still judged.
 - No rule was loosened but by one exception: `fencing` allows a write under `/probes/` once the deposed process has been killed. That is its successor's test of the bucket. Only *drop-key-\** claim it, and two tests bound it. We accept it.
 - The store's blocks are never reused. A version that the collector takes for bytes is made in one place, and points only into itself.
 
+## Again, after the last fixes
+
+A checker who wrote none of the code ran every plan but `full`, and the power cuts at 3,000 writes a second, on 1c993e62. **All 33 runs passed, each at its only attempt.**
+Eleven ran at a time, mostly at a load of 50 to 99. Each of the 52 rules was exercised by some run.
+
+| what ran | seeds | result |
+|---|---|---|
+| 29 runs of the plans | 44228101 to 44228129 | No promise broke. *guest-dead-leader* stopped writes for 0.06 s. |
+| power cuts of three and of five voters | 228130, 228131 | Every promise held, over 253,755 and 271,839 revisions. |
+| the stages `teeth` and `proof` | 228132, 228133 | The build that does not sync was caught, and a cut lost what was not synced. |
+
+`fast` had a mean of 2,709 writes a second. Porcupine gave up on four keys again and gave no verdict, so only the other rules judged that run.
+
+These faults stopped writes for over 8 s. Each takes away what writes need, and `recovery` held after each. We did not trace the gaps in the nodes' logs.
+
+| fault | longest gap, s |
+|---|---|
+| *lose-most-disks*, *kill-all-lose-most-disks* | 35 |
+| *guest-head-missing*, *guest-head-rolled-back*, *read-only-on-old-head* | 32 to 33 |
+| *chaos*, *rotate-key-chaos* | 17, 8.5 |
+| *head-put-back-at-once*; *cut-snapshots-short*, which kills leader after leader | 11 |
+
+Seed 790290 of `TestGuestSeeds`, which [once failed](790-guests.md), passes on this build. That shows no fix, as the build may draw other dice.
+
+**Second readings.** The checker and the two pages of promises are unchanged since ed2b59f9. We accept all of these changes.
+
+| change | what we saw |
+|---|---|
+| b2f7f9dd | Three planted mistakes each make one edit where they made two, which is stricter, and their old stories stay. Only the new stories turn on the two new faults. A cost: after a collision, a copy of that chunk that hangs gets no second beside it. |
+| af5db436 | A second save may still replace the entries, but their name fixes their range and checksum. Its test fails without it. |
+| 5f7b5bea, 1c993e62 | The gateway charges for each of its streams, and the server then neither takes nor releases one. Their test fails without them. |
+| 0ff6bfa2 | It changes only when writes are refused. It looks at the sum of unsent responses, so any change in that makes a paused client's count again. Its test fails without it. |
+| a202dabc | A leader keeps its voters only while a quorum of them is active, and no rule of commits changes. Its planted mistake is caught. |
+| the faults for guests | *guest-copy* and the void passes check only that a node does not serve, so one that failed for another reason would pass too. |
+
 ## Not checked
 
 A guest on a full disk, a recovery while a guest runs, and a guest with 4 GB.
