@@ -79,3 +79,9 @@ Seed 790290 of `TestGuestSeeds`, which [once failed](790-guests.md), passes on t
 ## Not checked
 
 A guest on a full disk, a recovery while a guest runs, and a guest with 4 GB.
+
+## The last 200,000 seeds
+
+On 1c993e62, `go test ./test/sim -run 'Seeds$' -seeds 50000` ran from 95000000, 96000000, 97000000 and 98000000. That is 200,000 of `TestSeeds` and 66,000 of the other kinds.
+One failed, on a limit of time: 98037833. A minute after its faults had ended, nodes still had a backlog on their disks. The flushed tip moved by about 30 entries a second, and was 127 behind.
+Writes were being confirmed, and no rule of safety broke. We did not find out what held the uploads to that pace. It is in the known issues.
