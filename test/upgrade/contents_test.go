@@ -21,6 +21,7 @@ const prefix = "/data/"
 // contents is what a client can learn of a store, a line for each fact.
 type contents struct {
 	Compacted, Revision int64
+	BackedUp            int64    `json:",omitempty"` // the last revision that its backup has
 	Present             []string // keys, key leases, users and roles
 	History             []string // every event after Compacted, and the keys as they were then
 }

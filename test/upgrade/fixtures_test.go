@@ -27,6 +27,9 @@ var record = flag.Bool("record", false, "make the fixtures that testdata lacks")
 // v020 is the commit of that release, which has bucket format 10 and log 4.
 const v020 = "f87f8f7"
 
+// format11 is the last commit of the release that brought bucket format 11, the backlog, backups and encryption.
+const format11 = "13136ef0"
+
 var quickBucket = []string{"--latency", "1ms..5ms"}
 
 // A fixture is a cluster's directory, as an earlier build left it.
@@ -36,6 +39,8 @@ type fixture struct {
 	crashed      bool // all nodes were killed, with confirmed writes that no chunk had
 	imported     bool // it began with an import, so its revision has jumped
 	encrypted    bool
+	backlog      bool // the writes that no chunk had are so many that they have left the logs for backlog/
+	backedUp     bool // the bucket also has a backup, which was made before the last writes
 	saved        bool // all that is kept is the file from `etcdctl snapshot save`
 }
 
@@ -48,12 +53,22 @@ var fixtures = []fixture{
 	{name: "format-10-crashed-alone", commit: v020, nodes: 1, crashed: true},
 	{name: "format-10-imported", commit: v020, nodes: 3, crashed: true, imported: true},
 	{name: "format-11-encrypted", commit: "HEAD", nodes: 3, crashed: true, encrypted: true}, // as of the commit that added it
+	{name: "format-11-stopped", commit: format11, nodes: 3, backedUp: true},
+	{name: "format-11-backlog", commit: format11, nodes: 3, crashed: true, backlog: true},
+	{name: "format-11-encrypted-backlog", commit: format11, nodes: 3, crashed: true, encrypted: true, backlog: true, backedUp: true},
 }
 
 const (
 	contentsFile = "contents.json"
 	snapshotFile = "snapshot.db"
 )
+
+// backupPrefix is where a fixture's backup is, in the cluster's bucket.
+const backupPrefix = "backup"
+
+func bucketBeside(c *cluster.Cluster, prefix string) string {
+	return strings.Replace(c.BucketURL(), "/"+cluster.Prefix+"?", "/"+prefix+"?", 1)
+}
 
 func (f fixture) path() string { return filepath.Join("testdata", f.name+".tar.gz") }
 
@@ -100,7 +115,7 @@ func (f fixture) record(t *testing.T) {
 	binary, err := cluster.BuildCommit(f.commit)
 	must(t, err)
 	dir := t.TempDir()
-	env, _ := f.key(t)
+	env, keyFlags := f.key(t)
 	c := clustertest.Start(t, cluster.Config{Binary: binary, Dir: dir, Env: env, Replicas: f.nodes, EmulatorFlags: quickBucket})
 	if f.imported {
 		source, _ := fixture{name: "format-10"}.unpack(t)
@@ -109,7 +124,11 @@ func (f fixture) record(t *testing.T) {
 	for i := range f.nodes {
 		// The records keep this address, and later nodes dial it. So it is one that no other test uses.
 		peer := fmt.Sprintf("127.0.77.%d:2380", i+1)
-		_, err := c.AddNode("--peer-listen", peer, "--peer-advertise", peer, "--snapshot-bytes", "65536", "--chunk-bytes", "8192")
+		flags := []string{"--peer-listen", peer, "--peer-advertise", peer, "--snapshot-bytes", "65536", "--chunk-bytes", "8192"}
+		if f.backlog {
+			flags = append(flags, "--backlog-bytes", "32768")
+		}
+		_, err := c.AddNode(flags...)
 		must(t, err)
 	}
 	must(t, c.AwaitReady(clustertest.Context(t)))
@@ -133,10 +152,17 @@ func (f fixture) record(t *testing.T) {
 		})
 		must(t, err)
 	}
+	if f.backedUp {
+		held.BackedUp = held.Revision
+		run(t, binary, append([]string{"backup", "--bucket", c.BucketURL(), "--to", bucketBeside(c, backupPrefix)}, keyFlags...)...)
+	}
 	if f.crashed && f.nodes > 1 {
 		must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: "errors"}))
 	}
 	held.Revision = write(t, root, 600, 630)
+	if f.backlog {
+		held.Revision = write(t, root, 630, 780)
+	}
 	held.Present = readPresent(t, c)
 
 	kept := []string{contentsFile}

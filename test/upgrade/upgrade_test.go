@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -42,6 +43,9 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 			if f.crashed && f.nodes > 1 && int64(old.Tip.Revision) >= want.Revision {
 				t.Fatal("the bucket has every write, so this fixture does not test the logs")
 			}
+			if spilled, _ := filepath.Glob(filepath.Join(dir, "*", "backlog", "*")); f.backlog && len(spilled) == 0 {
+				t.Fatal("no disk has a backlog, so this fixture does not test one")
+			}
 			requireWhole := func() {
 				t.Helper()
 				requireSame(t, "the present", readPresent(t, c), want.Present)
@@ -67,6 +71,37 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 			}
 			must(t, c.AwaitReady(clustertest.Context(t)))
 			requireWhole()
+		})
+	}
+}
+
+func TestABackupThatAReleaseMadeIsRestoredAndGoesOnGrowing(t *testing.T) {
+	t.Parallel()
+	for _, f := range fixtures {
+		if !f.backedUp {
+			continue
+		}
+		t.Run(f.name, func(t *testing.T) {
+			clustertest.SkipIfShort(t)
+			t.Parallel()
+			dir, want := f.unpack(t)
+			env, flags := f.key(t)
+			c := clustertest.Start(t, cluster.Config{Dir: dir, Env: env, Replicas: f.nodes, EmulatorFlags: quickBucket})
+			binary, err := cluster.Build()
+			must(t, err)
+			backup := bucketBeside(c, backupPrefix)
+			requireRestored := func(revision int64) {
+				t.Helper()
+				restored := clustertest.Start(t, cluster.Config{Env: env, Replicas: 1, EmulatorFlags: quickBucket})
+				run(t, binary, append([]string{"verify", "--bucket", backup}, flags...)...)
+				run(t, binary, append([]string{"restore", "--bucket", backup, "--revision", fmt.Sprint(revision), "--to", restored.BucketURL()}, flags...)...)
+				addNodes(t, restored)
+				requireSame(t, "the restored keys", readKeys(t, signIn(t, restored, "reader"), 0), readKeys(t, signIn(t, c, "reader"), revision))
+			}
+			addNodes(t, c)
+			requireRestored(want.BackedUp)
+			cairn(t, c, append([]string{"backup", "--to", backup}, flags...)...)
+			requireRestored(want.Revision)
 		})
 	}
 }
