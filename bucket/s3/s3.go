@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -24,6 +26,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/internal/remote"
+	"github.com/cairn-kv/cairn/internal/base/stray"
 )
 
 const defaultRegion = "us-east-1"
@@ -58,6 +61,11 @@ func open(ctx context.Context, url string) (*store, error) {
 	l, err := parseLocation(url)
 	if err != nil {
 		return nil, fmt.Errorf("bucket URL: %w", err)
+	}
+	for _, variable := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION", "AWS_PROFILE"} {
+		if err := stray.Check(variable, os.Getenv(variable)); err != nil {
+			return nil, err
+		}
 	}
 	// The SDK fetches credentials with this client, to which it adds AWS_CA_BUNDLE.
 	pool := awshttp.NewBuildableClient().WithTimeout(remote.StallTimeout)
@@ -171,6 +179,9 @@ func (s *store) translate(err error) error {
 		r.Message += " (request " + id + ")"
 	}
 	r.Meaning = meanings[r.Code]
+	if r.Status == http.StatusForbidden && s.client.Options().Credentials == nil { // which is how the SDK keeps anonymous ones
+		r.Message = "the request was not signed, since no credentials were found; AWS's files must not begin with a byte order mark. " + r.Message
+	}
 	used, right := s.client.Options().Region, r.Header.Get("X-Amz-Bucket-Region")
 	if right != "" && right != used && (r.Status/100 == 3 || r.Code == "AuthorizationHeaderMalformed" || r.Code == "IllegalLocationConstraintException") {
 		r.Meaning = fmt.Errorf("%w in region %s: it is in %.40s, so add region=%.40s to the URL's parameters", bucket.ErrNoBucket, used, right, right)

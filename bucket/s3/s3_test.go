@@ -224,3 +224,22 @@ func TestALongListingGoesOnFromAPageThatFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestCredentialsWithACharacterThatDoesNotShowAreNamedAsTheCause(t *testing.T) {
+	clearAWSEnvironment(t)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	file := t.TempDir() + "/credentials"
+	if err := os.WriteFile(file, []byte("\ufeff[default]\naws_access_key_id = a\naws_secret_access_key = b\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	b := openOn(t, "", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	if err := b.Delete(t.Context(), "x"); !errors.Is(err, bucket.ErrDenied) || !strings.Contains(err.Error(), "byte order mark") {
+		t.Errorf("with a mark before the file: %v", err)
+	}
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "hush\n")
+	_, err := Open(t.Context(), "s3://name/prefix?endpoint=http://127.0.0.1:1")
+	if err == nil || !strings.Contains(err.Error(), `AWS_SECRET_ACCESS_KEY ends with '\n'`) || strings.Contains(err.Error(), "hush") {
+		t.Errorf("with a newline after the key: %v", err)
+	}
+}

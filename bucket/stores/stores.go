@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/file"
 	"github.com/cairn-kv/cairn/bucket/gcs"
 	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/base/stray"
 )
 
 // Forms shows the URLs that Open takes, for messages and help.
@@ -19,6 +20,9 @@ const Forms = "s3://BUCKET/PREFIX[?endpoint=URL], gs://BUCKET/PREFIX, azblob://C
 // Open returns the bucket that url names. It sends the store no request: [bucket.Probe] finds out whether the bucket is usable.
 // Credentials are renewed in the background until ctx ends.
 func Open(ctx context.Context, url string) (bucket.Bucket, error) {
+	if err := stray.Check("the bucket's URL", url); err != nil {
+		return nil, err
+	}
 	switch scheme, _, _ := strings.Cut(url, ":"); strings.ToLower(scheme) {
 	case "s3":
 		return s3.Open(ctx, url)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/cairn-kv/cairn/internal/base/stray"
 )
 
 const variablePrefix = "CAIRN_"
@@ -15,6 +17,9 @@ const variablePrefix = "CAIRN_"
 // notForFlags matches what Kubernetes sets for any service whose name begins with
 // "cairn", and the variables of `cairn dev` and of the project's tests.
 var notForFlags = regexp.MustCompile(`_SERVICE_(HOST|PORT)|_PORT($|_\d)|^CAIRN_(DEV|TEST|SIM|BENCH)_`)
+
+// consulted matches the variables that Cairn and the clouds' libraries read, or that it must not ignore.
+var consulted = regexp.MustCompile(`(?i)^(CAIRN|ETCD|ETCDCTL|AWS|AZURE|GOOGLE)_`)
 
 func variableOf(f *pflag.Flag) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
@@ -29,7 +34,10 @@ func checkEnvironment(cmd *cobra.Command) error {
 	}
 	for _, setting := range os.Environ() {
 		variable, _, _ := strings.Cut(setting, "=")
-		if !strings.HasPrefix(variable, variablePrefix) || known[variable] || notForFlags.MatchString(variable) {
+		if seen := stray.Without(variable); seen != variable && consulted.MatchString(seen) {
+			return fmt.Errorf("the variable %+q is not %s: it has a character that does not show, such as a file's byte order mark", variable, seen)
+		}
+		if !strings.HasPrefix(strings.ToUpper(variable), variablePrefix) || known[variable] || notForFlags.MatchString(variable) {
 			continue
 		}
 		meant := ""
@@ -44,6 +52,16 @@ func checkEnvironment(cmd *cobra.Command) error {
 		fmt.Fprintf(stderr, "cairn: %s sets no flag, and is ignored\n", variable)
 	}
 	return nil
+}
+
+// checkValues refuses a name, a path or a URL with a character that does not show, which would name something else.
+func checkValues(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		if err == nil && f.Value.Type() == "string" && !strings.HasSuffix(f.Name, "user") { // a password may have any character
+			err = stray.Check("--"+f.Name, f.Value.String())
+		}
+	})
+	return err
 }
 
 // withinEdits reports whether adding, dropping or changing up to n letters makes b of a.

@@ -35,7 +35,7 @@ func TestAKeyFileAsPeopleSaveItGivesTheSameKey(t *testing.T) {
 	wide, _ := binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+key+"\r\n")))
 	for _, text := range []string{
 		key, key + "\r\n", "\ufeff" + key + "\n", "\n\n \t" + key + " \n\n", string(wide), key + "\n" + key, key + "\r" + crypttest.Line("b"),
-		"# the new one\n" + key + " # since May\n", strings.TrimRight(key, "="), strings.NewReplacer("+", "-", "/", "_").Replace(key),
+		"\ufeff" + key + "\n\ufeff" + crypttest.Line("b"), "# the new one\n" + key + " # since May\n", strings.TrimRight(key, "="), strings.NewReplacer("+", "-", "/", "_").Replace(key),
 	} {
 		if r, err := load(t, text); err != nil || r.Current() != id(t, "a") {
 			t.Errorf("%q gives key %v, %v", text, r.Current(), err)

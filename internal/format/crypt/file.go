@@ -45,7 +45,8 @@ func parseKeys(file io.Reader) (keys []*Key, _ error) {
 	if len(text) > fileBytesMax {
 		return nil, errors.New("it is too large: " + advice)
 	}
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
+	// Files that are joined for a change of key each bring their mark.
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue
