@@ -27,7 +27,7 @@ type Config struct {
 	// DataDir is made if it is missing, and must not be shared with another node.
 	DataDir string
 	// Bucket is a URL, such as s3://BUCKET/PREFIX or file:///PATH, at which [Init] or `cairn init` has made a cluster.
-	// If it is empty, the node is a cluster of its own, all of which is in DataDir.
+	// If it is empty, the node is a cluster of its own, all of which is in DataDir, and makes that cluster if there is none.
 	Bucket string
 	// Name must be unique in the cluster, so give one to each node if several run on one machine.
 	Name     string
@@ -90,7 +90,7 @@ type PeerTLS struct {
 func (c *Config) nodeConfig() (node.Config, error) {
 	n := node.DefaultConfig()
 	n.Name, n.Bucket, n.DataDir, n.ReadOnly = c.Name, c.Bucket, c.DataDir, c.ReadOnly
-	n.EncryptionKeyFile = c.EncryptionKeyFile
+	n.EncryptionKeyFile, n.InitIfEmpty = c.EncryptionKeyFile, true
 	n.ClientListen, n.ClientAdvertise = cmp.Or(c.ClientListen, anyLoopbackPort), c.ClientAdvertise
 	n.PeerListen, n.PeerAdvertise = cmp.Or(c.PeerListen, anyLoopbackPort), c.PeerAdvertise
 	n.HTTPListen = cmp.Or(c.HTTPListen, anyLoopbackPort)

@@ -579,3 +579,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F122](bug-F122-a-slow-replay-of-small-chunks.md) A node that replayed many small chunks was not ready in time (the simulation's fault)
 - [815](815-entries-that-only-the-head-had.md) A recovery lost everything after entries that only the head had
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write
+
+## Bugs of 13136ef0
+
+- [N12 and reports-U3](bug-known-N12-a-slip-makes-an-empty-store.md) A slip in the settings made an empty store answer for a full one
+- [reports-U4](bug-reports-U4-a-mark-hides-a-variable.md) A byte order mark turned encryption off
+- [reports-U5](bug-reports-U5-characters-that-do-not-show.md) Errors did not name the stray character that caused them

@@ -25,7 +25,8 @@ func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long: "Run one node. With no --bucket it is a cluster of its own, all of which is in --data-dir.\n\n" +
+		Long: "Run one node. With no --bucket it is a cluster of its own, all of which is in --data-dir.\n" +
+			"It makes that cluster only if it is given no settings at all, or --init-if-empty.\n\n" +
 			"Nodes that are given the same bucket find each other through it, and form a cluster.\n" +
 			"If the bucket holds none yet, they wait for `cairn init`.\n\n" +
 			"SIGTERM stops a node cleanly: it hands over if it leads, and leaves the voters.",
@@ -36,14 +37,9 @@ func serveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if cmd.Flags().Changed("bucket") && cfg.Bucket == "" { // as from a variable that is not set
-				return errors.New("--bucket is empty: give " + stores.Forms + ", or leave it out for a single node")
+			if err := completeConfig(&cfg, cmd.Flags()); err != nil {
+				return err
 			}
-			if cfg.Bucket == "" && !cmd.Flags().Changed("data-dir") {
-				cfg.DataDir = node.FirstRunName + ".cairn"
-			}
-			given := cmd.Flags().Changed
-			cfg.FillDefaults(node.Given{Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval")})
 			if profiling {
 				cfg.Host.Routes = profiles.Handle
 			} else {
@@ -69,6 +65,21 @@ func serveCommand() *cobra.Command {
 	return cmd
 }
 
+// completeConfig sets what depends on which flags were given.
+func completeConfig(cfg *node.Config, flags *pflag.FlagSet) error {
+	given := flags.Changed
+	if given("bucket") && cfg.Bucket == "" { // as from a variable that is not set
+		return errors.New("--bucket is empty: give " + stores.Forms + ", or leave it out for a single node")
+	}
+	if cfg.Bucket == "" && !given("data-dir") {
+		cfg.DataDir = node.FirstRunName + ".cairn"
+	}
+	// Any setting may have a slip, or come with a forgotten one, and so lead to an empty directory.
+	cfg.InitIfEmpty = cfg.InitIfEmpty || flags.NFlag() == 0
+	cfg.FillDefaults(node.Given{Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval")})
+	return nil
+}
+
 func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.Name, "name", "", "this node's name, unique in the cluster (default: the host's name, or \""+node.FirstRunName+"\" with no --bucket)")
 	// With zones, the loss of one loses no confirmed write. There is no default because a node cannot tell where it is. Give it
@@ -76,6 +87,10 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.Protocol.Zone, "zone", "", "this node's availability zone; no zone gets a quorum of the voters, where the nodes allow it")
 	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: "+stores.Forms+" (default: a single node, with its bucket in --data-dir)")
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache (default with no --bucket: "+node.FirstRunName+".cairn)")
+	// This gains a single node that starts by one command. It is off because a mistyped --data-dir, a volume that is not mounted or a
+	// forgotten --bucket then gives an empty store. Give it to a node whose data is thrown away, or for one start.
+	// See journal/bug-known-N12-a-slip-makes-an-empty-store.md.
+	flags.BoolVar(&cfg.InitIfEmpty, "init-if-empty", false, "with no --bucket, make a new, empty store if --data-dir has none; left on, it makes one after a slip in the settings too")
 	flags.Var((*keyPath)(&cfg.EncryptionKeyFile), keyFlagName, keyFlagUsage+"; reloaded when it changes")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/base/stray"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -32,6 +33,8 @@ type Config struct {
 	Name    string
 	Bucket  string // a URL, or empty for a cluster of one inside DataDir: see firstrun.go
 	DataDir string
+	// InitIfEmpty lets a node with no Bucket make its cluster, in a DataDir that has no trace of one.
+	InitIfEmpty bool
 	// ReadOnly serves what the bucket alone holds, and joins no cluster.
 	ReadOnly bool
 	// EncryptionKeyFile is empty unless the cluster is encrypted.
@@ -103,6 +106,9 @@ func isBucket(dataDir, bucketURL string) bool {
 }
 
 func (c *Config) validate() error {
+	if err := stray.Check("--data-dir", c.DataDir); err != nil {
+		return err
+	}
 	p := &c.Protocol
 	switch {
 	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:

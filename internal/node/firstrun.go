@@ -14,7 +14,7 @@ import (
 )
 
 // A node that is given no bucket is a whole cluster in its data directory. It is the only kind that
-// makes its own cluster, and it does so only in a directory that has no trace of an earlier one.
+// makes its own cluster, and it does so only with InitIfEmpty, in a directory that has no trace of an earlier one.
 
 const (
 	// FirstRunName is the default name of such a node. A laptop's or a container's host name does not last.
@@ -68,9 +68,13 @@ func (c *Config) useOwnBucket() (err error) {
 	if c.Bucket, err = file.URL(filepath.Join(c.DataDir, ownBucketDir)); err != nil {
 		return err
 	}
-	_, err = os.Stat(filepath.Join(c.DataDir, ownBucketDir))
-	if errors.Is(err, os.ErrNotExist) && (wal.Owner(wal.OS, c.DataDir) != 0 || readMark(c.DataDir).Cluster != 0) {
+	switch _, err = os.Stat(filepath.Join(c.DataDir, ownBucketDir)); {
+	case !errors.Is(err, os.ErrNotExist):
+	case wal.Owner(wal.OS, c.DataDir) != 0 || readMark(c.DataDir).Cluster != 0:
 		return fmt.Errorf("--data-dir %s belongs to a cluster, but has no %s/. Give that cluster's --bucket, or put %[2]s/ back. For a new, empty store, give another directory", c.DataDir, ownBucketDir)
+	case !c.InitIfEmpty:
+		return fmt.Errorf("no --bucket was given, and --data-dir %s has no store. Check both, and that the directory's volume is mounted. "+
+			"For a new, empty store there, start once with --init-if-empty, or make the directory and run `cairn init --bucket %s`", c.DataDir, c.Bucket)
 	}
 	return nil
 }

@@ -26,6 +26,10 @@ func firstRun(t *testing.T, flags ...string) (*cluster.Cluster, *cluster.Node) {
 	n, err := c.NewNode()
 	must(t, err)
 	n.Flags = append([]string{"--data-dir", n.DataDir, "--client-listen", n.ClientAddress, "--peer-listen", n.PeerAddress, "--http-listen", n.HTTPAddress, "--lease", "1h"}, flags...)
+	must(t, os.MkdirAll(n.DataDir, 0o700))
+	if said, err := runOnBucket(t, ownBucket(n), "init"); err != nil {
+		t.Fatal(err, said)
+	}
 	must(t, errors.Join(n.Start(), n.AwaitReady(clustertest.Context(t))))
 	return c, n
 }
@@ -137,6 +141,38 @@ func TestAForgottenOrEmptyBucketFlagMakesNoCluster(t *testing.T) {
 		if _, err := os.Stat(n.DataDir); err == nil {
 			t.Errorf("with %s it made its directory", flags[0])
 		}
+	}
+}
+
+func TestASlipInASingleNodesSettingsMakesNoEmptyStore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{NoInit: true})
+	n, err := c.NewNode()
+	must(t, err)
+	ctx, ports := clustertest.Context(t), []string{"--client-listen", n.ClientAddress, "--peer-listen", n.PeerAddress, "--http-listen", n.HTTPAddress}
+	n.Flags = append([]string{"--data-dir", n.DataDir, "--init-if-empty"}, ports...)
+	must(t, errors.Join(n.Start(), n.AwaitReady(ctx)))
+	_, err = clustertest.Client(t, n.ClientAddress).Put(ctx, "key", "value")
+	must(t, errors.Join(err, n.Stop(ctx)))
+
+	unmounted := t.TempDir()
+	for _, slip := range []struct{ dir, leave, says string }{
+		{n.DataDir + "x", "false", n.DataDir + "x has no store"},
+		{unmounted, "false", unmounted + " has no store"},
+		{n.DataDir + "\r", "true", "carriage return"},
+		{n.DataDir + " ", "true", "a space"},
+	} {
+		n.Flags = append([]string{"--data-dir", slip.dir, "--init-if-empty=" + slip.leave}, ports...)
+		requireExit(t, n, slip.says)
+		if left, _ := os.ReadDir(slip.dir); len(left) > 0 {
+			t.Errorf("it left %v in %q", left, slip.dir)
+		}
+	}
+	n.Flags = append([]string{"--data-dir", n.DataDir}, ports...)
+	must(t, errors.Join(n.Start(), n.AwaitReady(ctx)))
+	read, err := clustertest.Client(t, n.ClientAddress).Get(ctx, "key")
+	if must(t, err); len(read.Kvs) != 1 {
+		t.Error("the key is gone")
 	}
 }
 
