@@ -28,8 +28,6 @@ const (
 	rangeStreamBytes = 1 << 20
 	// keyFieldsBytes is about what a key's revisions and the rest take of it.
 	keyFieldsBytes = 16
-	// decodedOpBytes is about what a compare or an operation takes once it is decoded, beside its keys and values.
-	decodedOpBytes = 256
 )
 
 type kvService struct {
@@ -275,12 +273,6 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	ops, err := s.checkTxn(ctx, r)
 	if err != nil {
 		return nil, err
-	}
-	if decoded := int64(ops) * decodedOpBytes; decoded > frontend.ResponseBytesFree {
-		if err := frontend.AccountOf(ctx).Take(quota.Bytes, decoded); err != nil {
-			return nil, frontend.LimitError(err)
-		}
-		defer frontend.AccountOf(ctx).Release(quota.Bytes, decoded)
 	}
 	if !requestid.Writes(r) {
 		return s.query(ctx, r, serializable(r))

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -185,6 +186,20 @@ func (b *gatewayBody) charge(n int64) error {
 	return nil
 }
 
+// reserve is charge for bytes that must all fit.
+func (b *gatewayBody) reserve(n int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ended {
+		return http.ErrBodyReadAfterClose
+	}
+	if err := b.account.Reserve(quota.Bytes, n); err != nil {
+		return LimitError(err)
+	}
+	b.charged += n
+	return nil
+}
+
 // release undoes the charges so far, and returns why the body was refused, if it was.
 func (b *gatewayBody) release() (refusal error) {
 	b.mu.Lock()
@@ -275,6 +290,13 @@ func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 	var message json.RawMessage
 	if err := messages.Decode(&message); err != nil {
 		return err
+	}
+	// Each message in a list begins with a brace, an operation has two, and base64 has none.
+	if decoded := int64(bytes.Count(message, []byte("{"))) * grpcserver.ItemBytes / 2; decoded > grpcserver.DecodedBytesFree {
+		if err := b.reserve(decoded); err != nil {
+			b.refuse(err)
+			return err
+		}
 	}
 	// c.Unmarshal would look for the end of the message once more, which takes longer than to parse it.
 	unmarshal := func() error { return c.UnmarshalOptions.Unmarshal(message, v.(proto.Message)) }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// ResponseBytesFree of a response, or of a request once it is decoded, are left to the limit on streams.
+	// ResponseBytesFree of a response are left to the limit on streams.
 	ResponseBytesFree = 4 << 10
 	// headerBytesMax bounds a call's metadata.
 	headerBytesMax = 64 << 10

@@ -193,16 +193,9 @@ func (c *Call) RecvMsg(m any) error {
 		}
 	}
 	if message.len() < QueuedBytesMin {
-		return decode(message, m)
+		return c.decode(message, m.(proto.Message))
 	}
-	return c.account.Do(c.ctx, quota.Decoding, 1, func() error { return decode(message, m) })
-}
-
-func decode(message *buffer, m any) error {
-	if err := proto.Unmarshal(message.bytes, m.(proto.Message)); err != nil {
-		return status.Errorf(codes.Internal, "cannot unmarshal the request: %v", err)
-	}
-	return nil
+	return c.account.Do(c.ctx, quota.Decoding, 1, func() error { return c.decode(message, m.(proto.Message)) })
 }
 
 // next waits for a message. Its client is timed only here, since at other times it may

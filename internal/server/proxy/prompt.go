@@ -33,7 +33,7 @@ type promptCall struct {
 	entered *atomic.Int32 // what the door gave it, if it is a put
 }
 
-// begin leaves a call that is at fault to its ordinary handler, which says why.
+// begin leaves a call that is at fault, or must be charged for, to its ordinary handler.
 func (p *Proxy) begin(calls []*grpcserver.Call) {
 	now := time.Now()
 	var unsent []*grpcserver.Call
@@ -44,7 +44,7 @@ func (p *Proxy) begin(calls []*grpcserver.Call) {
 			continue
 		}
 		c := &promptCall{method: m, request: m.request.New().Interface(), began: now, call: call}
-		if proto.Unmarshal(call.Request(), c.request) != nil {
+		if grpcserver.DecodedBytes(call.Request(), c.request) > 0 || proto.Unmarshal(call.Request(), c.request) != nil {
 			continue
 		}
 		c.entered = p.enter(call)

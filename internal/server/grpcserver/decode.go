@@ -1,0 +1,90 @@
+package grpcserver
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+)
+
+// An item of a list takes as little as two bytes on the wire, and a hundred times that once it is decoded. So a
+// request is charged for its lists before it is decoded, and until it is let go of.
+const (
+	// ItemBytes is about what a message in a list takes, such as a compare or an operation, beside its keys and values.
+	ItemBytes = 256
+	// scalarBytes is the most that any other item takes.
+	scalarBytes = 24
+	// DecodedBytesFree are left to the limit on streams.
+	DecodedBytesFree = 16 * ItemBytes
+)
+
+// DecodedBytes returns what decoding a message into m is charged, beside its bytes.
+func DecodedBytes(encoded []byte, m proto.Message) int64 {
+	if n := listBytes(encoded, m.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit); n > DecodedBytesFree {
+		return n
+	}
+	return 0
+}
+
+// listBytes stops where decoding would fail.
+func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int64) {
+	for fields := d.Fields(); len(b) > 0 && depth >= 0; {
+		number, kind, size := protowire.ConsumeField(b)
+		if size < 0 {
+			break
+		}
+		whole, f := b[:size], fields.ByNumber(number)
+		if b = b[size:]; f == nil {
+			continue
+		}
+		var content []byte
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(whole)
+			content, _ = protowire.ConsumeBytes(whole[tag:])
+		}
+		if f.Message() != nil {
+			total += listBytes(content, f.Message(), depth-1)
+		}
+		switch {
+		case !f.IsList():
+		case f.Message() != nil:
+			total += ItemBytes
+		case f.Kind() == protoreflect.StringKind || f.Kind() == protoreflect.BytesKind:
+			total += scalarBytes
+		default: // packed numbers may take a byte each
+			total += scalarBytes * int64(max(len(content), 1))
+		}
+	}
+	return total
+}
+
+// decode decodes the message that was last received.
+func (c *Call) decode(message *buffer, m proto.Message) error {
+	if err := c.chargeDecoded(DecodedBytes(message.bytes, m)); err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(message.bytes, m); err != nil {
+		return status.Errorf(codes.Internal, "cannot unmarshal the request: %v", err)
+	}
+	return nil
+}
+
+// chargeDecoded lets nothing overshoot a limit, since each connection may have a small limit to itself.
+func (c *Call) chargeDecoded(n int64) error {
+	if n == 0 {
+		return nil
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.finished.Load() { // a stream may be read by another goroutine than its handler's
+		return status.Error(codes.Canceled, "the call has ended")
+	}
+	if err := c.account.Reserve(quota.Bytes, n); err != nil {
+		return c.conn.server.options.OverLimit(err)
+	}
+	c.charged, c.held, c.inUse = c.charged+n, c.held+n, c.inUse+n
+	return nil
+}
