@@ -585,3 +585,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [N12 and reports-U3](bug-known-N12-a-slip-makes-an-empty-store.md) A slip in the settings made an empty store answer for a full one
 - [reports-U4](bug-reports-U4-a-mark-hides-a-variable.md) A byte order mark turned encryption off
 - [reports-U5](bug-reports-U5-characters-that-do-not-show.md) Errors did not name the stray character that caused them
+- [guards-S1](bug-guards-S1-a-proxy-held-what-it-decoded.md) A stranger took a proxy to ten times its limit on bytes
+- [guards-S2](bug-guards-S2-a-long-end-of-a-range.md) One user's compares over long keys held up all writes
+- [guards-S3](bug-guards-S3-keys-on-leases-count-twice.md) Long keys on leases took a node past its memory
+- [store-D1 and record-A1](bug-store-D1-a-smaller-value-in-a-full-store.md) A full store refused a put that freed room

@@ -71,7 +71,9 @@ func (d *pendingTxn) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) 
 	more := true
 	emit := func(kv *entry.KeyValue) { more = more && (kv.Deleted() || yield(kv)) }
 	err := d.base.Ascend(r, func(kv *entry.KeyValue) bool {
-		d.walked++
+		if d.walked++; len(own) > 0 { // whose next key it is compared with
+			d.walked += min(len(own[0].Key), len(kv.Key)) / bytesPerKeyWalked
+		}
 		for ; len(own) > 0 && byKey(own[0], kv) < 0; own = own[1:] {
 			emit(own[0])
 		}

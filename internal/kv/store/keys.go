@@ -86,23 +86,35 @@ func (t *keyTable) ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) {
 		}
 		return
 	}
-	if t.order.root == nil {
+	// The keys are counted, and not compared with the end, so that what one costs does not grow with its length.
+	first, left := t.span(r)
+	if left == 0 {
 		return
 	}
-	t.order.root.ascendLeaves(t.rank(r.Start), func(slots []slot) bool {
+	t.order.root.ascendLeaves(first, func(slots []slot) bool {
 		var leaf [fanout]*entry.KeyValue
-		versions := leaf[:len(slots)]
+		versions := leaf[:min(len(slots), left)]
 		for i := range versions {
 			versions[i] = t.versions.at(slots[i])
 		}
 		warm(versions)
 		for _, kv := range versions {
-			if r.End != nil && bytes.Compare(kv.Key, r.End) >= 0 || !yield(kv) {
+			if !yield(kv) {
 				return false
 			}
 		}
-		return true
+		left -= len(versions)
+		return left > 0
 	})
+}
+
+// span returns how many keys come before r, and how many are in it.
+func (t *keyTable) span(r entry.KeyRange) (before, within int) {
+	before, end := t.rank(r.Start), t.len()
+	if r.End != nil {
+		end = t.rank(r.End)
+	}
+	return before, max(0, end-before)
 }
 
 // viewWith returns t after edits, which it reorders. The result is good for reading, and for viewWith.

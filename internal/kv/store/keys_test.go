@@ -238,3 +238,25 @@ func TestKeysThatComeAndGoUseTheSameSlotsAgain(t *testing.T) {
 		t.Errorf("14 keys at a time took %d slots", l.keys.slots)
 	}
 }
+
+// Keys and an end that share 19 KB would let one transaction have the leader compare 19 GB.
+func TestAWalkDoesNotCompareEachKeyWithItsEnd(t *testing.T) {
+	l := newLeader()
+	var keys [][]byte
+	for i := range 300 {
+		key := fmt.Sprintf("k%03d", i)
+		l.propose(Proposal{Command: put(key, "")})
+		keys = append(keys, l.Get([]byte(key)).Key)
+	}
+	walked := 0
+	l.keys.ascend(entry.KeyRange{Start: []byte("k050"), End: []byte("k250")}, func(*entry.KeyValue) bool {
+		for _, key := range keys {
+			key[0] = 'z' // which a walk that read the keys would take for its end
+		}
+		walked++
+		return true
+	})
+	if walked != 200 {
+		t.Errorf("it passed over %d keys of 200", walked)
+	}
+}

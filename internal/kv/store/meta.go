@@ -100,6 +100,7 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 		}
 		s.bytes += keyValueBytes(kv)
 		s.resident += residentBytes(kv)
+		s.memory += memoryBytes(kv)
 		growth.add(nil, kv)
 		if kv.Lease != 0 {
 			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})

@@ -12,13 +12,15 @@ const (
 	// keyOverheadBytes is a KeyValue, its place in the trees, and a large value's place
 	// in the index of the local cache.
 	keyOverheadBytes = 224
+	// attachmentOverheadBytes is a leased key's place in a tree whose nodes may be half empty. It has a copy of the key too.
+	attachmentOverheadBytes = 48
 	// leaseOverheadBytes is a Lease in two trees whose nodes may be half empty.
 	leaseOverheadBytes = 128
 )
 
 // A Quota bounds the live data. A zero field sets no bound.
 //
-// A store that has reached it is full, and refuses whatever would make it larger.
+// A store that has reached it is full, and refuses whatever would add to the bound that it has reached.
 // The write that fills it is let in whole, unless it is as large as the quota by
 // itself. So being full is a fact about the state: it needs no entry to raise or
 // clear it, and every node can tell.
@@ -31,28 +33,45 @@ type Quota struct {
 }
 
 // A usage is the amounts that a Quota bounds.
-type usage struct{ bytes, resident, keys, leases int64 }
+type usage struct{ bytes, memory int64 }
 
 func (s *State) usage() usage {
-	return usage{s.bytes, s.resident, int64(s.Keys()), int64(s.leases.byID.len())}
+	return usage{s.bytes, s.memory + int64(s.leases.byID.len())*leaseOverheadBytes}
 }
 
-func (u usage) memoryBytes() int64 {
-	return u.resident + u.keys*keyOverheadBytes + u.leases*leaseOverheadBytes
+// memoryBytes returns what a node spends on kv, which may be nil.
+func memoryBytes(kv *entry.KeyValue) int64 {
+	if kv == nil {
+		return 0
+	}
+	bytes := allocated(residentBytes(kv)) + keyOverheadBytes
+	if kv.Lease != 0 {
+		bytes += allocated(int64(len(kv.Key))) + attachmentOverheadBytes
+	}
+	return bytes
 }
 
-func (q Quota) share(u usage) (share float64) {
-	if q.Bytes > 0 {
-		share = float64(u.bytes) / float64(q.Bytes)
+// allocated rounds up as Go does a large object. What it wastes on a smaller one is at most a fifth.
+func allocated(bytes int64) int64 {
+	const largeBytes, pageBytes = 32 << 10, 8 << 10
+	if bytes <= largeBytes {
+		return bytes
 	}
-	if q.MemoryBytes > 0 {
-		share = max(share, float64(u.memoryBytes())/float64(q.MemoryBytes))
+	return (bytes + pageBytes - 1) / pageBytes * pageBytes
+}
+
+func share(used, bound int64) float64 {
+	if bound <= 0 {
+		return 0
 	}
-	return share
+	return float64(used) / float64(bound)
 }
 
 // Used returns the share of q that s takes. From 1 on, s is full.
-func (q Quota) Used(s *State) float64 { return q.share(s.usage()) }
+func (q Quota) Used(s *State) float64 {
+	u := s.usage()
+	return max(share(u.bytes, q.Bytes), share(u.memory, q.MemoryBytes))
+}
 
 // Full reports whether s has reached q.
 func (q Quota) Full(s *State) bool { return q.Used(s) >= 1 }
@@ -67,28 +86,24 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	for i := range changes {
 		if !changes[i].Deleted() {
 			written.bytes += keyValueBytes(&changes[i])
-			written.resident += residentBytes(&changes[i])
-			written.keys++
+			written.memory += memoryBytes(&changes[i])
 		}
 	}
-	if written.keys == 0 || !q.Full(s) && q.share(written) < 1 {
-		return true
-	}
-	growth := s.growth(changes)
-	return q.share(growth) <= 0 || !q.Full(s) && q.share(growth) < 1
+	// What is written is at least the growth, and takes no lookup.
+	return q.hasRoom(s.usage(), written) || q.hasRoom(s.usage(), s.growth(changes))
+}
+
+// hasRoom judges each bound by itself, since a write may free one at a small cost to the other.
+func (q Quota) hasRoom(used, more usage) bool {
+	fits := func(used, more, bound int64) bool { return more <= 0 || share(max(used, more), bound) < 1 }
+	return fits(used.bytes, more.bytes, q.Bytes) && fits(used.memory, more.memory, q.MemoryBytes)
 }
 
 // growth returns what changes would add to s.
 func (s *State) growth(changes []entry.KeyValue) (u usage) {
 	for old, current := range s.netChanges(changes) {
 		u.bytes += keyValueBytes(current) - keyValueBytes(old)
-		u.resident += residentBytes(current) - residentBytes(old)
-		if old == nil {
-			u.keys++
-		}
-		if current == nil {
-			u.keys--
-		}
+		u.memory += memoryBytes(current) - memoryBytes(old)
 	}
 	return u
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -81,5 +82,39 @@ func TestARepeatThatFindsNoSpaceIsNeverApplied(t *testing.T) {
 	l.load(nil) // through a snapshot's meta
 	if got := l.within(Quota{}, p); got != NoSpace || l.Keys() != 0 {
 		t.Errorf("with room again, the same request gets %v and leaves %d keys", got, l.Keys())
+	}
+}
+
+func TestAFullStoreTakesAWriteThatFreesWhatIsFullAtACostToTheOtherBound(t *testing.T) {
+	large := strings.Repeat("x", 100_000)
+	l := newLeader()
+	l.within(Quota{}, Proposal{Command: put("a", large)})
+	if got := l.within(Quota{Bytes: 1000, MemoryBytes: 1 << 20}, Proposal{Command: put("a", "tiny")}); got != Accepted {
+		t.Errorf("full of bytes, a smaller value gets %v", got)
+	}
+	if got := l.within(Quota{Bytes: 1 << 20, MemoryBytes: 100}, Proposal{Command: put("a", large)}); got != Accepted {
+		t.Errorf("full of memory, a value that leaves the memory gets %v", got)
+	}
+}
+
+func TestTheQuotaCountsTheMemoryThatLongKeysOnLeasesTake(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := heap()
+	l := newLeader()
+	l.within(Quota{}, Proposal{Command: grant(1, 60)})
+	for i := range 1000 {
+		key := fmt.Appendf(make([]byte, 33_000), "%d", i)
+		if got := l.within(Quota{}, Proposal{Command: Put(&pb.PutRequest{Key: key, Lease: 1})}); got != Accepted {
+			t.Fatal(got)
+		}
+	}
+	state := l.State
+	if taken := heap() - before; taken > state.MemoryBytes()*11/10 {
+		t.Errorf("the keys take %d bytes, and count as %d", taken, state.MemoryBytes())
 	}
 }

@@ -41,6 +41,7 @@ type State struct {
 	keys       keyTable
 	bytes      int64 // of the keys and values
 	resident   int64 // the same, without the large values
+	memory     int64 // what the keys count as against Quota.MemoryBytes
 	leases     leaseTable
 	requests   requestTable
 	vacancies  vacancyTable
@@ -73,7 +74,7 @@ func (s *State) Compacted() int64 { return max(s.compacted, 0) }
 func (s *State) Bytes() int64 { return s.bytes }
 
 // MemoryBytes estimates the memory that s takes for its keys and key leases.
-func (s *State) MemoryBytes() int64 { return s.usage().memoryBytes() }
+func (s *State) MemoryBytes() int64 { return s.usage().memory }
 
 // Keys returns the number of live keys.
 func (s *State) Keys() int { return s.keys.len() }
@@ -86,11 +87,8 @@ func (s *State) Get(key []byte) *entry.KeyValue {
 
 // Count implements View, without visiting the keys. It never fails.
 func (s *State) Count(r entry.KeyRange) (int, error) {
-	end := s.keys.len()
-	if r.End != nil {
-		end = s.keys.rank(r.End)
-	}
-	return max(0, end-s.keys.rank(r.Start)), nil
+	_, keys := s.keys.span(r)
+	return keys, nil
 }
 
 // Ascend implements View. It never fails.
@@ -182,6 +180,7 @@ func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 		}
 		s.bytes += keyValueBytes(current) - keyValueBytes(old)
 		s.resident += residentBytes(current) - residentBytes(old)
+		s.memory += memoryBytes(current) - memoryBytes(old)
 		if attachments == nil && old != nil && old.Lease != 0 && current == nil {
 			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
 		}
@@ -216,7 +215,7 @@ func residentBytes(kv *entry.KeyValue) int64 {
 // were applied to s, oldest first. The result is good only as a View, and to
 // undo further.
 func (s *State) Undo(records []entry.Record) *State {
-	past := &State{position: entry.Position{Revision: s.Revision()}}
+	past := &State{position: entry.Position{Revision: s.Revision()}, memory: s.memory} // which will do for an estimate
 	var edits []keyEdit
 	for _, record := range slices.Backward(records) {
 		for i, previous := range slices.Backward(record.Previous) {
