@@ -589,3 +589,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [guards-S2](bug-guards-S2-a-long-end-of-a-range.md) One user's compares over long keys held up all writes
 - [guards-S3](bug-guards-S3-keys-on-leases-count-twice.md) Long keys on leases took a node past its memory
 - [store-D1 and record-A1](bug-store-D1-a-smaller-value-in-a-full-store.md) A full store refused a put that freed room
+- [store-D2 and store-D3](bug-store-D2-views-of-the-past-outgrew-memory.md) Reads of one key at old revisions took a node past its memory

@@ -216,7 +216,7 @@ func residentBytes(kv *entry.KeyValue) int64 {
 // undo further.
 func (s *State) Undo(records []entry.Record) *State {
 	past := &State{position: entry.Position{Revision: s.Revision()}, memory: s.memory} // which will do for an estimate
-	var edits []keyEdit
+	edits := make([]keyEdit, 0, changesIn(records))
 	for _, record := range slices.Backward(records) {
 		for i, previous := range slices.Backward(record.Previous) {
 			if previous != nil {
@@ -230,3 +230,19 @@ func (s *State) Undo(records []entry.Record) *State {
 	past.keys = s.keys.viewWith(edits)
 	return past
 }
+
+// undoneChangeBytes is about what Undo keeps for each change, beside the old version: a slot, and a place in the order.
+const undoneChangeBytes = 64
+
+func changesIn(records []entry.Record) (changes int) {
+	for i := range records {
+		changes += len(records[i].Changes)
+	}
+	return changes
+}
+
+// UndoBytes returns the most that UndoneBytes will, once records are undone.
+func UndoBytes(records []entry.Record) int64 { return int64(changesIn(records)) * undoneChangeBytes }
+
+// UndoneBytes estimates the memory that Undo has built for s. It is 0 for any other state.
+func (s *State) UndoneBytes() int64 { return int64(len(s.keys.versions.undone)) * undoneChangeBytes }

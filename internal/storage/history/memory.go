@@ -75,5 +75,8 @@ func (h *History) Memory() (m Memory) {
 		displaced, keptAlive = max(displaced, h.published-t.published), keptAlive+t.keptAlive(h.published)
 	}
 	m.Records += min(displaced, keptAlive)
+	for _, b := range h.built() {
+		m.Records += b.bytes
+	}
 	return m
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,31 +59,40 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 	undo, after := h.recent.since(revision + 1)
 	h.mu.Unlock()
 
-	if p == nil {
-		switch {
-		case revision > now.Revision():
-			return nil, store.FutureRevision
-		case revision < entry.Origin.Revision:
-			return nil, store.Compacted
-		case after != nil:
-			now = after.Undo(undo)
-		default:
-			if err := h.extendIndex(ctx); err != nil {
-				return nil, err
-			}
+	var err error
+	switch {
+	case p != nil:
+	case revision > now.Revision():
+		err = store.FutureRevision
+	case revision < entry.Origin.Revision:
+		err = store.Compacted
+	case after != nil:
+		p, err = h.undo(ctx, after, undo, published)
+	default:
+		if err = h.extendIndex(ctx); err == nil {
 			now, published = h.shareBase(now, published, revision)
+			p = h.keep(revision, now, published)
 		}
-		h.mu.Lock()
-		if p = h.kept.use(revision); p == nil { // or another reader was first
-			p = &past{revision: revision, tenure: newTenure(now, published)}
-			h.kept.add(p)
-		}
-		h.mu.Unlock()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if p.base.Revision() == revision {
 		return p.base, nil
 	}
 	return pastView{p, h, ctx}, nil
+}
+
+// keep returns the kept past at revision, which it makes on base unless another reader was first.
+func (h *History) keep(revision int64, base *store.State, published int64) *past {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := h.kept.use(revision)
+	if p == nil {
+		p = &past{revision: revision, tenure: newTenure(base, published)}
+		h.kept.add(p)
+	}
+	return p
 }
 
 // A sharedBase is the state that the latest reads of old revisions work back from.
@@ -121,7 +132,12 @@ type past struct {
 // its base, in order.
 type difference struct {
 	entry.KeyRange
-	keys []changedKey
+	keys  []changedKey
+	bytes int64
+
+	// History's lock guards these, which only a large difference keeps.
+	readers int
+	used    time.Time
 }
 
 type changedKey struct {
@@ -147,10 +163,12 @@ type pastView struct {
 func (v pastView) Revision() int64 { return v.revision }
 
 func (v pastView) Count(r entry.KeyRange) (int, error) {
-	changed, err := v.changedIn(r)
+	d, done, err := v.differenceIn(r)
 	if err != nil {
 		return 0, err
 	}
+	defer done()
+	changed := d.within(r)
 	count, err := v.base.Count(r)
 	if len(changed) > 0 {
 		count += int(changed[len(changed)-1].through - changed[0].before)
@@ -159,11 +177,12 @@ func (v pastView) Count(r entry.KeyRange) (int, error) {
 }
 
 func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
-	changed, err := v.changedIn(r)
+	d, done, err := v.differenceIn(r)
 	if err != nil {
 		return err
 	}
-	b := batch{view: v, yield: yield, size: firstBatchKeys, changed: changed}
+	defer done()
+	b := batch{view: v, yield: yield, size: firstBatchKeys, changed: d.within(r)}
 	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
 		b.addChanged(kv.Key)
 		if !b.done && kv.ModRevision <= v.revision {
@@ -176,19 +195,38 @@ func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) err
 	return cmp.Or(err, b.err)
 }
 
-// changedIn returns the keys in r that changed after the view's revision.
-func (v pastView) changedIn(r entry.KeyRange) ([]changedKey, error) {
-	d := v.changed.Load()
-	if d == nil || !covers(d.KeyRange, r) {
-		wider, err := v.subtract(r)
-		if err != nil {
-			return nil, err
-		}
-		if d == nil || len(wider.keys) >= len(d.keys) {
-			v.changed.Store(wider)
-		}
-		d = wider
+// differenceIn returns a difference that covers r. The caller calls done once it has read that.
+func (v pastView) differenceIn(r entry.KeyRange) (d *difference, done func(), err error) {
+	h := v.history
+	if d = v.changed.Load(); d != nil && covers(d.KeyRange, r) {
+		return d, h.useDifference(d), nil
 	}
+	if d, err = v.subtract(r, builtBytesSmall); err == errLarge {
+		if err := h.subtracting.Acquire(v.ctx, 1); err != nil {
+			return nil, nil, err
+		}
+		defer h.subtracting.Release(1)
+		if d = v.changed.Load(); d != nil && covers(d.KeyRange, r) { // another reader was first
+			return d, h.useDifference(d), nil
+		}
+		if err = h.awaitRoomToBuild(v.ctx); err == nil {
+			d, err = v.subtract(r, math.MaxInt64)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	done = h.useDifference(d)
+	if old := v.changed.Load(); old == nil || len(d.keys) >= len(old.keys) {
+		if v.changed.Store(d); d.bytes > builtBytesSmall {
+			h.shedBuilt()
+		}
+	}
+	return d, done, nil
+}
+
+// within returns the keys in r, which d covers.
+func (d *difference) within(r entry.KeyRange) []changedKey {
 	rank := func(key []byte) int {
 		i, _ := slices.BinarySearchFunc(d.keys, key, func(c changedKey, key []byte) int { return bytes.Compare(c.key, key) })
 		return i
@@ -197,7 +235,7 @@ func (v pastView) changedIn(r entry.KeyRange) ([]changedKey, error) {
 	if r.End != nil {
 		end = max(start, rank(r.End))
 	}
-	return d.keys[start:end], nil
+	return d.keys[start:end]
 }
 
 func covers(outer, inner entry.KeyRange) bool {
@@ -205,18 +243,22 @@ func covers(outer, inner entry.KeyRange) bool {
 		(outer.End == nil || inner.End != nil && bytes.Compare(inner.End, outer.End) <= 0)
 }
 
-// subtract works out the difference in r.
-func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
-	keys, indexedFrom, err := v.changedInIndex(r)
+var errLarge = errors.New("the difference is large")
+
+// subtract works out the difference in r. It fails with errLarge once the part that the index gives passes bytesMax.
+func (v pastView) subtract(r entry.KeyRange, bytesMax int64) (*difference, error) {
+	keys, indexedFrom, err := v.changedInIndex(r, bytesMax)
 	if err == nil && v.revision+1 < indexedFrom {
 		keys, err = v.addChangedInBucket(keys, r, indexedFrom-1)
 	}
 	if err != nil {
 		return nil, err
 	}
+	d := &difference{KeyRange: entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, keys: keys}
 	var surplus int32
 	for i := range keys {
 		c := &keys[i]
+		d.bytes += changedKeyBytes + int64(len(c.key))
 		c.before = surplus
 		if c.existed {
 			surplus++
@@ -226,12 +268,12 @@ func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
 		}
 		c.through = surplus
 	}
-	return &difference{entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, keys}, nil
+	return d, nil
 }
 
 // changedInIndex returns the keys in r that the index knows to have changed, and
 // the first revision that it knows of.
-func (v pastView) changedInIndex(r entry.KeyRange) (keys []changedKey, from int64, err error) {
+func (v pastView) changedInIndex(r entry.KeyRange, bytesMax int64) (keys []changedKey, from int64, err error) {
 	x := &v.history.index
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -241,6 +283,9 @@ func (v pastView) changedInIndex(r entry.KeyRange) (keys []changedKey, from int6
 	from = max(v.revision+1, x.from)
 	for k := range x.changed(r, from) {
 		if first := k.after(from - 1); first.revision <= v.base.Revision() {
+			if bytesMax -= changedKeyBytes + int64(len(k.key)); bytesMax < 0 {
+				return nil, 0, errLarge
+			}
 			keys = append(keys, changedKey{key: bytes.Clone(k.key), at: first.revision, existed: !first.created})
 		}
 	}
@@ -261,6 +306,9 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 		return nil, err
 	}
 	defer h.searching.Release(1)
+	if err := h.awaitRoomToBuild(v.ctx); err != nil { // there is no telling how large it will be
+		return nil, err
+	}
 	var first map[string]archive.Change
 	note := func(key []byte, changes []archive.Change) {
 		if !r.Contains(key) {
