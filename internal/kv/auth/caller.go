@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -31,6 +33,26 @@ func (p *Policy) fingerprint(u *authpb.User) uint64 {
 		return 0
 	}
 	return max(xxhash.Sum64(u.Password)^xxhash.Sum64(p.settings.Salt), 1)
+}
+
+// A stamp follows a password's hash, so that no two settings of a password give one fingerprint, even with the same hash.
+const (
+	stampMark = "\x00stamp"
+	// NonceBytes is the length of the random part of a stamp.
+	NonceBytes = 16
+)
+
+// Stamped returns what to store of a hash that an administrator has given.
+func Stamped(hash []byte, nonce [NonceBytes]byte) []byte {
+	return slices.Concat(hash, []byte(stampMark), nonce[:])
+}
+
+// Hash returns u's password hash as it was given.
+func Hash(u *authpb.User) []byte {
+	if hash, stamped := bytes.CutSuffix(u.Password[:max(len(u.Password)-NonceBytes, 0)], []byte(stampMark)); stamped {
+		return hash
+	}
+	return u.Password
 }
 
 // Tag returns a number that is 0 if c is anonymous, and that no two users share, by chance or by choice.

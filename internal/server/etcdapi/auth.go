@@ -70,7 +70,9 @@ func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte
 		if hash, err = base64.StdEncoding.DecodeString(hashed); err != nil {
 			return nil, auth.NoPassword.Err() // as etcd has it
 		}
-		return hash, nil
+		var nonce [auth.NonceBytes]byte // as bcrypt's own salt does for a plain one, it keeps earlier tokens from working again
+		rand.Read(nonce[:])
+		return auth.Stamped(hash, nonce), nil
 	}
 	err = frontend.AccountOf(ctx).Do(ctx, quota.Hashing, 1, func() (err error) {
 		hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)

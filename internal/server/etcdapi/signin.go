@@ -60,7 +60,7 @@ func (s *Server) comparePassword(ctx context.Context, account *quota.Account, u 
 		if last, _ := s.passwords.Load(string(u.Name)); last == digest { // another address has been first
 			return nil
 		}
-		if bcrypt.CompareHashAndPassword(u.Password, []byte(password)) != nil {
+		if bcrypt.CompareHashAndPassword(auth.Hash(u), []byte(password)) != nil {
 			s.options.ObserveDenial(auth.DeniedPassword)
 			return rpctypes.ErrGRPCAuthFailed
 		}

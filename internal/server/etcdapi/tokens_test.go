@@ -253,3 +253,33 @@ func TestATokenInUseOutlivesARecordThatALeaderWhoseClockIsAheadMadeOfIt(t *testi
 		}
 	}
 }
+
+func TestATokenStaysEndedThoughItsUserGetsTheSameHashAgain(t *testing.T) {
+	f := serveUsers(t)
+	root, users := f.as("root"), pb.NewAuthClient(f.ActiveConnection())
+	hash := base64.StdEncoding.EncodeToString(f.node.History.Current().Policy().User("bob").Password)
+	setHash := func() {
+		must(users.UserChangePassword(root, &pb.AuthUserChangePasswordRequest{Name: "bob", HashedPassword: hash}))
+	}
+	setAnother := func() {
+		must(users.UserChangePassword(root, &pb.AuthUserChangePasswordRequest{Name: "bob", Password: "another"}))
+	}
+	addAgain := func() {
+		must(users.UserDelete(root, &pb.AuthUserDeleteRequest{Name: "bob"}))
+		must(users.UserAdd(root, &pb.AuthUserAddRequest{Name: "bob", HashedPassword: hash}))
+		must(users.UserGrantRole(root, &pb.AuthUserGrantRoleRequest{User: "bob", Role: "bob"}))
+	}
+	for i, steps := range [][]func(){{setAnother, setHash}, {setAnother, setHash}, {addAgain}, {addAgain}} {
+		bob := f.as("bob")
+		must(f.kv().Put(bob, putOf("bob/a")))
+		for _, step := range steps {
+			step()
+		}
+		if err := failure(f.kv().Put(bob, putOf("bob/a"))); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Errorf("round %d: %v", i, err)
+		}
+	}
+	if stored := auth.Hash(f.node.History.Current().Policy().User("bob")); base64.StdEncoding.EncodeToString(stored) != hash {
+		t.Errorf("the hash has become %q", stored)
+	}
+}

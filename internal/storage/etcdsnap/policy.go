@@ -68,6 +68,10 @@ func readNamed[T any](b *bbolt.Bucket, items map[string]*T) error {
 // addPolicy leaves out the Salt, for which etcd has no place.
 func addPolicy(buckets map[string]items, policy *auth.Policy) error {
 	e := policy.Whole()
+	for name, u := range e.Users {
+		e.Users[name] = proto.CloneOf(u)
+		e.Users[name].Password = auth.Hash(u)
+	}
 	buckets[string(authBucket)] = list{
 		{authEnabledKey, codec.AppendBool(nil, policy.Enabled())},
 		{authRevisionKey, binary.BigEndian.AppendUint64(nil, e.Revision)},
