@@ -27,6 +27,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
@@ -356,6 +357,19 @@ func TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t 
 	must(http.Post("http://"+f.address+"/v3/election/campaign", "application/json", heldUp)).Body.Close()
 	if got := must(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: r.Name})).Kv.Value; string(got) != "ready" {
 		t.Errorf("the winner's value is now %q", got)
+	}
+}
+
+// In another run the client has just sent the last call, and waits for the lock. The node sees the same in both.
+func TestAJSONLockWithoutAnIDThatWasHeldUpTakesNoSecondPlace(t *testing.T) {
+	known.Bug(t, "E3", "the call that was given up holds the lock")
+	f, ctx := serve(t), t.Context()
+	r := f.lockRequest()
+	heldUp := string(must(protojson.Marshal(r)))
+	must(f.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: must(f.locks().Lock(ctx, r)).Key}))
+	post(http.DefaultClient, "http://"+f.address+"/v3/lock/lock", heldUp)
+	if must(f.Get(ctx, string(r.Name), clientv3.WithPrefix())).Count > 0 {
+		t.Error("the call that was given up holds the lock")
 	}
 }
 

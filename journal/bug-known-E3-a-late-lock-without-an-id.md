@@ -1,0 +1,17 @@
+# known-E3: a late `Lock` without a request id takes a place again (open)
+
+**Found by** a test of the JSON gateway. [Its first page](bug-E3-a-json-campaign-held-up.md) has the attempts that narrowed it, and one that failed: a redirect, on which `curl --fail` went on as if it held the lock.
+
+**The two runs.** In both, a node answers a `Lock` and an `Unlock`, and then a `Lock` with the same bytes arrives over HTTP/1, or from a balancer that ends HTTP/2.
+
+1. The client has just sent it, and waits. It must get the lock, or no lease could lock twice.
+2. The client sent it first and gave up, and the balancer held it. It must take no place.
+
+The request has no id, time or revision. Acknowledgements, pings and interim responses end at the balancer. So the node sees the same in both runs, and is wrong in one.
+
+**Also considered.** To give up the place if the response cannot be delivered. The balancer takes the response in both runs. And a node that guessed wrongly would delete the key of a caller that holds the lock, which makes two holders.
+The bug never does that: it leaves a key that goes with its lease.
+
+**What avoids it.** A request id, or a new lease after an unknown outcome.
+
+**Test.** `TestAJSONLockWithoutAnIDThatWasHeldUpTakesNoSecondPlace` in internal/server/etcdapi is the second run, and is marked.
