@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -195,7 +194,7 @@ func (w *write) tryNewID(ctx context.Context) bool {
 
 // labeled returns the context for w's next copy.
 func (w *write) labeled(ctx context.Context) context.Context {
-	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt)
+	id, isRepeat := w.label(), requestid.Mark(w.inDoubt)
 	if !w.given && metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey) == nil {
 		return metadata.AppendToOutgoingContext(ctx, requestid.IDKey, id, requestid.RepeatKey, isRepeat)
 	}

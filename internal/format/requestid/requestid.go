@@ -37,8 +37,21 @@ func (id ID) IsZero() bool { return id == ID{Owner: id.Owner} }
 // The gRPC metadata of a write.
 const (
 	IDKey     = "cairn-request-id" // as FormatID writes it
-	RepeatKey = "cairn-repeat"     // "false" on the first copy; anything else, or nothing, marks a repeat
+	RepeatKey = "cairn-repeat"     // Sole; anything else, or nothing, marks a repeat
 )
+
+// Sole marks a copy that speaks for its whole request. Its sender has no other in doubt, and ignores this one's answer once it has sent another.
+// If this one is answered and has changed nothing, it shows nobody a later answer under that id. So a node may refuse it
+// without asking the leader, and need not log it if it changes nothing. To be the first copy is not enough for that.
+const Sole = "sole"
+
+// Mark returns the value of RepeatKey for a copy.
+func Mark(repeat bool) string {
+	if repeat {
+		return "true"
+	}
+	return Sole
+}
 
 // Resolve takes an id in a google.protobuf.StringValue. It answers, in an
 // Int64Value, the revision at which the request committed, or 0 for never.
@@ -57,6 +70,7 @@ const (
 
 const (
 	refusedPrefix = "cairn: " + RefusedText + ": "
+	inDoubtPrefix = "cairn: the outcome is unknown; the last attempt failed with: "
 	appliedFormat = "cairn: applied at revision %d, but its response is not available: "
 )
 
@@ -104,6 +118,11 @@ func WithoutID(err error) error {
 		return status.Error(codes.AlreadyExists, status.Convert(err).Message())
 	}
 	return err
+}
+
+// InDoubt returns the error for a write whose last attempt has failed with err, and of whose other attempts nothing is known.
+func InDoubt(code codes.Code, err error) error {
+	return status.Error(code, inDoubtPrefix+strings.TrimPrefix(status.Convert(err).Message(), refusedPrefix))
 }
 
 // AppliedAt returns the revision in an error that came from Applied.
@@ -204,7 +223,7 @@ func ParseID(text string) (id ID, err error) {
 
 // Attach returns the context in which to send one copy of a request.
 func Attach(ctx context.Context, id ID, repeat bool) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, strconv.FormatBool(repeat))
+	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, Mark(repeat))
 }
 
 // Attached returns what the sender of an incoming request attached, if anything.
@@ -237,6 +256,6 @@ func Nameless(ctx context.Context) (nameless, private bool) {
 	return sender == "", sender == "" && marked
 }
 
-// IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is
+// IsRepeat reads the values of RepeatKey. Taking a sole copy for a repeat is
 // harmless, and the reverse is not.
-func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != "false" }
+func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != Sole }

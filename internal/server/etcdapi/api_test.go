@@ -198,7 +198,7 @@ func TestRefusedIsSaidOnlyWhenItIsTrue(t *testing.T) {
 	for i, err := range []error{
 		failure(refusing.Put(ctx, "a", "")),
 		failure(refusing.kv().Put(requestid.Attach(ctx, id, false), put)),
-		failure(readOnly.Grant(ctx, 60)),
+		failure(readOnly.Put(ctx, "a", "")),
 		failure(unsure.kv().Put(metadata.AppendToOutgoingContext(ctx, requestid.IDKey, "nonsense"), put)),
 	} {
 		if !requestid.IsRefused(err) {

@@ -148,7 +148,7 @@ func roomFor(a *quota.Account, p *store.Proposal, modest bool) int64 {
 	switch {
 	case modest && p.Caller.Name != "":
 		return math.MaxInt64
-	case mayBeRepeat(p): // to refuse that tells its client nothing
+	case p.Repeat || p.ID.IsZero() && (p.Command.Kind == store.KindGrant || p.Command.Kind == store.KindRevoke): // to refuse that tells its client nothing
 		return 2 * quota.PatientWritesMax
 	case modest:
 		return unnamedResubmitsMax

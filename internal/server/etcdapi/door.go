@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 func (s *Server) tendDoor() {
@@ -36,7 +37,7 @@ func (s *Server) screen(rpc *grpcserver.Call, head []byte, size int) error {
 		return nil
 	}
 	s.door.NoteRefusal()
-	return refusalErrors[store.Overloaded]
+	return workarounds.ForWholeCall(rpc.Hurried(), refusalErrors[store.Overloaded])
 }
 
 // IsPut reports whether a request that begins with head is a put, or a transaction that starts with one.
@@ -46,7 +47,7 @@ func IsPut(rpc *grpcserver.Call, head []byte) bool {
 		rpc.Method() == pb.KV_Txn_FullMethodName && firstField(firstField(head, successField), putField) != nil
 }
 
-// IsNew reports whether a call is no repeat, so that to refuse it says that it is not applied.
+// IsNew reports whether a call is no repeat under an id, which only the leader can refuse.
 func IsNew(rpc *grpcserver.Call) bool {
 	_, repeat, err := requestid.Attached(rpc.Hurried())
 	return !repeat && err == nil

@@ -116,7 +116,7 @@ func TestAStrangerWhoUsesAnIDStopsNoFirstCopyAndNoRepeatThatNamesItsSender(t *te
 	put := func(user, id, repeat string) error {
 		return failure(f.kv().Put(metadata.AppendToOutgoingContext(f.as(user), requestid.IDKey, id, requestid.RepeatKey, repeat), putOf("alice/a")))
 	}
-	for i, c := range []struct{ suffix, repeat string }{{"", "false"}, {"@alice", "false"}, {"@alice", "true"}} {
+	for i, c := range []struct{ suffix, repeat string }{{"", requestid.Sole}, {"@alice", requestid.Sole}, {"@alice", "true"}} {
 		id := requestid.FormatID(requestID(byte(i + 1)))
 		if err := errors.Join(put("bob", id+"@", "true"), put("alice", id+c.suffix, c.repeat)); err != nil {
 			t.Errorf("%+v: %v", c, err)
@@ -156,8 +156,8 @@ func TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy(t *testing.T) {
 	put, deletion := store.Put(putOf("alice/a")).Txn, store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("alice/a")}).Txn
 
 	must(0, send("bob", 1, "", "true", deletion))
-	must(0, send("bob", 2, "@", "false", put))
-	if err := send("alice", 1, "", "false", deletion); !errors.Is(err, requestid.ErrOtherSender) {
+	must(0, send("bob", 2, "@", requestid.Sole, put))
+	if err := send("alice", 1, "", requestid.Sole, deletion); !errors.Is(err, requestid.ErrOtherSender) {
 		t.Error("the first copy of a deletion that has found nothing:", err)
 	}
 	if err := send("alice", 2, "", "true", put); !errors.Is(err, requestid.ErrOtherSender) {

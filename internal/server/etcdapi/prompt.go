@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // The frequent calls are served without goroutines: see grpcserver.Server.Prompt. Their handlers are
@@ -81,8 +82,8 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 		return nil
 	}
 	if !s.takeCheapWrite(rpc.Account(), &w.write.Proposal, units) {
-		if !mayBeRepeat(&w.write.Proposal) {
-			rpc.Refuse(refusalErrors[store.Overloaded])
+		if !w.write.Repeat {
+			rpc.Refuse(workarounds.ForWholeCall(ctx, refusalErrors[store.Overloaded]))
 		}
 		return nil
 	}

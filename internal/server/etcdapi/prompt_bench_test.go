@@ -83,7 +83,7 @@ func BenchmarkSmallCalls(b *testing.B) {
 			pipeline(b, address, must(proto.Marshal(c.request)), func(i int) []string {
 				all := append(headers[:len(headers):len(headers)], "grpc-timeout", fmt.Sprint(59999999-i%997, "u"))
 				if c.hasID {
-					all = append(all, requestid.IDKey, fmt.Sprintf("%032x-1@alice", i+1), requestid.RepeatKey, "false")
+					all = append(all, requestid.IDKey, fmt.Sprintf("%032x-1@alice", i+1), requestid.RepeatKey, requestid.Sole)
 				}
 				return all
 			})

@@ -194,7 +194,7 @@ func (q lockQueue) spareProclaimed(ctx context.Context, own *entry.KeyValue, val
 func withPlaceID(ctx context.Context) context.Context {
 	md, _ := metadata.FromIncomingContext(ctx)
 	md = metadata.Join(md) // which is never nil
-	md[requestid.IDKey], md[requestid.RepeatKey] = md[extension.PlaceIDKey], []string{"false"}
+	md[requestid.IDKey], md[requestid.RepeatKey] = md[extension.PlaceIDKey], []string{requestid.Sole}
 	return metadata.NewIncomingContext(ctx, md)
 }
 

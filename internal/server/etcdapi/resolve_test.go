@@ -21,7 +21,7 @@ func (f fixture) resolveText(ctx context.Context, id string) (int64, error) {
 }
 
 func underID(ctx context.Context, id string) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, requestid.IDKey, id, requestid.RepeatKey, "false")
+	return metadata.AppendToOutgoingContext(ctx, requestid.IDKey, id, requestid.RepeatKey, requestid.Sole)
 }
 
 func TestTheSenderOfAPlainIDIsToldNeverAndThatHoldsForEveryUser(t *testing.T) {

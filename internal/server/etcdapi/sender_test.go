@@ -24,7 +24,7 @@ import (
 func TestAWriteUnderAnIDThatNamesAnotherUserIsRefused(t *testing.T) {
 	f := serveUsers(t)
 	id := requestid.WithSender(requestid.FormatID(requestID(1)), "alice")
-	for _, repeat := range []string{"false", "true"} {
+	for _, repeat := range []string{requestid.Sole, "true"} {
 		ctx := metadata.AppendToOutgoingContext(f.as("bob"), requestid.IDKey, id, requestid.RepeatKey, repeat)
 		if err := failure(f.kv().Put(ctx, putOf("bob/a"))); !errors.Is(err, requestid.ErrOtherSender) {
 			t.Errorf("repeat %s: %v", repeat, err)

@@ -77,7 +77,7 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 // Intercepted adds to an interceptor what a Frontend does about every unary call.
 // Prompt calls pass through no interceptor unless their handler sees to that.
 func (s *Frontend) Intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
-	return invitingNoSecondWrite(s.chargingResponses(unary))
+	return speakingForWholeCalls(s.chargingResponses(unary))
 }
 
 // Running returns a context that ends when Stop begins.

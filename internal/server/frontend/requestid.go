@@ -4,17 +4,18 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // resolveJSONPath is where the gateway serves Resolve. It takes {"id": "..."}, and answers {"revision": "..."}.
@@ -43,15 +44,21 @@ func registerResolveHandler(_ context.Context, api *runtime.ServeMux, conn *grpc
 	})
 }
 
-// invitingNoSecondWrite returns an interceptor that applies requestid.WithoutID to another's errors.
-func invitingNoSecondWrite(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+// speakingForWholeCalls returns an interceptor that applies workarounds.ForWholeCall to another's errors.
+func speakingForWholeCalls(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := next(ctx, request, info, handler)
-		if err != nil && requestid.TakesID(info.FullMethod, request) && len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) == 0 {
-			err = requestid.WithoutID(err)
+		if err != nil && requestid.TakesID(info.FullMethod, request) {
+			err = workarounds.ForWholeCall(ctx, err)
 		}
 		return response, err
 	}
+}
+
+// IsLimitError reports whether err came from LimitError.
+func IsLimitError(err error) bool {
+	why := status.Convert(err)
+	return why.Code() == codes.ResourceExhausted && strings.HasPrefix(why.Message(), "cairn: ")
 }
 
 // ErrUnknown answers every write whose outcome is unknown. It must not have the

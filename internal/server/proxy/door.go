@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // nodeTime is what a write may take at an overloaded node. The proxy's door is for its own
@@ -52,7 +53,7 @@ func (p *Proxy) screen(call *grpcserver.Call, head []byte, _ int) error {
 		return nil
 	}
 	p.door.NoteRefusal()
-	return rpctypes.ErrGRPCRequestTooManyRequests
+	return workarounds.ForWholeCall(call.Hurried(), rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 // enter counts a call that has passed the screen, if it is a put, and returns what to give to leave.

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // The frequent calls get no goroutine while all goes well: see grpcserver.Server.Prompt. The reader of a caller's
@@ -74,7 +75,7 @@ func (c *promptCall) Finish(ctx context.Context) (any, error) {
 			if c.ahead.Overloaded() {
 				m.door.leave(c.entered, true)
 				m.monitor.observeCall(m.path, c.began, rpctypes.ErrGRPCRequestTooManyRequests)
-				c.call.Refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+				c.call.Refuse(workarounds.ForWholeCall(ctx, rpctypes.ErrGRPCRequestTooManyRequests))
 			}
 			return nil, grpcserver.ErrWouldWait
 		}

@@ -25,8 +25,8 @@ import (
 // Set is all that a node or a proxy does differently for one watch stream because of its user agent.
 // Three libraries overlook some answers of etcd's API, and would leave their callers waiting in silence.
 //
-// Nothing outside this package may go by a user agent. Add no more: a client's fault that
-// shows on etcd too gets a test in test/compat/clients, and a line in docs/guide/compatibility.md.
+// Nothing outside this package may go by a user agent. Add one only where Cairn would break a promise: any other fault
+// of a client's that shows on etcd too gets a test in test/compat/clients, and a line in docs/guide/compatibility.md.
 type Set struct {
 	library
 	*impatience // nil except for pythonEtcd3
