@@ -3,8 +3,11 @@ package etcdapi_test
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -87,6 +90,28 @@ func TestNoUserIsAnsweredFalselyAboutAPlainID(t *testing.T) {
 			}
 			if times := node.History.Current().Revision() - before; times > 1 || never && times > 0 {
 				t.Fatalf("id %d was applied %d times, and somebody was told never: %v", n, times, never)
+			}
+		}
+	}
+}
+
+// A node gives the verdict in a log entry to whichever of its calls has that id, so a write may get any of a fence's too.
+func TestNoRefusalPassesForSuccess(t *testing.T) {
+	t.Parallel()
+	var refusal atomic.Uint32
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
+		return store.Result{Revision: 1, Refusal: store.Refusal(refusal.Load())}, nil
+	}}, etcdapi.Options{WriteTimeout: time.Second})
+	txn := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a")}}, Failure: store.Put(putOf("a")).Txn.Success}
+	for r := store.Accepted + 1; r <= store.OtherSender; r++ {
+		refusal.Store(uint32(r))
+		ctx := requestid.Attach(t.Context(), requestID(1), false)
+		for call, err := range map[string]error{
+			"a transaction": failure(f.kv().Txn(ctx, txn)),
+			"a revocation":  failure(f.leases().LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 1})),
+		} {
+			if err == nil || r == store.FencedForAll && !requestid.IsRefused(err) {
+				t.Errorf("%s with the verdict %q got %v", call, r, err)
 			}
 		}
 	}
