@@ -7,8 +7,7 @@
 **Cause.** The header said only that no copy came before. A node took it to mean that none would come after while this one was heeded. That holds for package `client` and the proxy, and the manual asked it of nobody.
 
 **Fix.** `false` means nothing, so only the leader's logged verdict refuses such a request. Package `client` and the proxy send `sole`, whose conditions docs/reference/formats/client.md gives. An older node takes that for a repeat, which is safe.
-A copy that meets a limit on memory no longer calls its request off, since the manual tells its sender to wait and repeat it. That was so for every repeat, and would have been for first copies too.
 
 **Cost.** A request under a caller's own id takes a log entry even if it changes nothing. In an overload or an outage it waits, and is told that its outcome is unknown. The same goes for an older proxy or package `client`.
 
-**Tests.** `TestANodeThatReachesNoLeaderDoesNotRefuseAFirstCopy` in internal/server/proxy and `TestACopyThatMeetsALimitDoesNotCallItsRequestOff` in internal/server/etcdapi failed before.
+**Test.** `TestANodeThatReachesNoLeaderDoesNotRefuseAFirstCopy` in internal/server/proxy failed before.

@@ -105,8 +105,6 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 		return frontend.ErrUnknown
 	case refusal != auth.Allowed: // clients sign in again on exactly this error, which speaks only of this copy
 		return refusal.Err()
-	case frontend.IsLimitError(err): // which does too, and invites another
-		return err
 	}
 	v, unsettled := s.fence(ctx, id, false)
 	switch {

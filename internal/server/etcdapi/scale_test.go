@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,9 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
@@ -298,42 +295,6 @@ func TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight(t *testing.T) {
 		}
 		if f.inFlight() < calls*size {
 			t.Errorf("%s: %d bytes are in flight", path, f.inFlight())
-		}
-	}
-}
-
-func TestACopyThatMeetsALimitDoesNotCallItsRequestOff(t *testing.T) {
-	node, held, release := apitest.NewNode(t), make(chan struct{}), make(chan struct{})
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if p.ID.IsZero() {
-			close(held)
-			<-release
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 512 << 10}})
-	txn := store.Put(putOf("a")).Txn
-	for range 40 { // which take half of their client's share once they are decoded
-		nested := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{Key: []byte("a")}}, 20)}
-		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}})
-	}
-	other := make(chan error)
-	go func() { other <- failure(f.kv().Txn(t.Context(), txn)) }()
-	<-held
-	refused := map[byte]*pb.TxnRequest{}
-	for n := range byte(64) { // some have room to arrive, and then none to be decoded
-		large := proto.CloneOf(txn)
-		large.Success[0].GetRequestPut().Value = make([]byte, int(n)<<12)
-		if status.Code(failure(f.kv().Txn(repeatOf(t.Context(), n), large))) == codes.ResourceExhausted {
-			refused[n] = large
-		}
-	}
-	close(release)
-	if err := <-other; err != nil || len(refused) == 0 {
-		t.Fatalf("%d met the limit: %v", len(refused), err)
-	}
-	for n, large := range refused {
-		if err := failure(f.kv().Txn(repeatOf(t.Context(), n), large)); err != nil {
-			t.Errorf("the repeat of request %d: %v", n, err)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -53,12 +52,6 @@ func speakingForWholeCalls(next grpc.UnaryServerInterceptor) grpc.UnaryServerInt
 		}
 		return response, err
 	}
-}
-
-// IsLimitError reports whether err came from LimitError.
-func IsLimitError(err error) bool {
-	why := status.Convert(err)
-	return why.Code() == codes.ResourceExhausted && strings.HasPrefix(why.Message(), "cairn: ")
 }
 
 // ErrUnknown answers every write whose outcome is unknown. It must not have the
