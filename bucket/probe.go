@@ -78,9 +78,11 @@ func (p *prober) discard(ctx context.Context, name string) {
 }
 
 // put takes the endpoints in turn. Contents differ, so that ETags do.
-func (p *prober) put(ctx context.Context, name string, cond Condition) (etag string, err error) {
+func (p *prober) put(ctx context.Context, name string, cond Condition) (etag, body string, err error) {
 	n := p.serial.Add(1)
-	return p.endpoints[int(n)%len(p.endpoints)].Put(ctx, name, fmt.Appendln(nil, n), cond)
+	body = fmt.Sprintln(n)
+	etag, err = p.endpoints[int(n)%len(p.endpoints)].Put(ctx, name, []byte(body), cond)
+	return etag, body, err
 }
 
 // Patiently calls try again, for a few seconds, while the store is too busy for it.
@@ -150,7 +152,7 @@ func (p *prober) raceToReplace(ctx context.Context, name, etag string) *race {
 	}
 	r = &race{prober: p, name: name + "-rested", header: r.header}
 	p.rest += restTime
-	if r.cond.ETag, r.unknown = p.put(ctx, r.name, Condition{}); r.unknown == nil {
+	if r.cond.ETag, _, r.unknown = p.put(ctx, r.name, Condition{}); r.unknown == nil {
 		_ = wait.Sleep(ctx, p.rest) // or else the puts say why not
 		r.run(ctx, nil)
 	}
@@ -160,7 +162,7 @@ func (p *prober) raceToReplace(ctx context.Context, name, etag string) *race {
 // replaceMissing returns nil if the store refuses. If it did not, a deposed leader could put back a head that was lost, over its successor's history.
 func (p *prober) replaceMissing(ctx context.Context, name, etag string) error {
 	return persist(ctx, func() error {
-		_, err := p.put(ctx, name, Condition{ETag: etag})
+		_, _, err := p.put(ctx, name, Condition{ETag: etag})
 		if errors.Is(err, ErrConditionFailed) {
 			return nil
 		}
@@ -180,17 +182,19 @@ type race struct {
 	mu                    sync.Mutex // guards what follows, while puts are under way
 	sent, winners, losers int
 	throttled             int
+	bodies                []string
 	unknown               error
 }
 
 // send makes one put, and calls won if that succeeds.
 func (r *race) send(ctx context.Context, won func(etag string)) error {
-	etag, err := r.put(ctx, r.name, r.cond)
+	etag, body, err := r.put(ctx, r.name, r.cond)
 	if err == nil && won != nil {
 		won(etag)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.bodies = append(r.bodies, body)
 	if errors.Is(err, ErrThrottled) {
 		r.throttled++
 	}
@@ -228,9 +232,21 @@ func (r *race) settle(ctx context.Context, won func(etag string)) error {
 	case r.winners > 1:
 		return fmt.Errorf("%d of %d rival puts with %s succeeded: %w", r.winners, r.sent, r.header, ErrUnsafe)
 	case r.losers == r.sent:
-		return fmt.Errorf("every put with %s was refused, though the condition held: %w", r.header, ErrUnsafe)
+		return r.explainNoWinner(ctx)
 	case r.winners == 1 && r.losers > 0:
 		return nil
 	}
 	return r.unknown
+}
+
+// explainNoWinner looks whether a put has landed all the same. A balancer that loses an answer may send the put again, and that copy is refused.
+func (r *race) explainNoWinner(ctx context.Context) error {
+	data, _, err := r.endpoints[0].Get(ctx, r.name)
+	switch {
+	case err == nil && slices.Contains(r.bodies, string(data)):
+		return fmt.Errorf("a put with %s was refused, and has landed: something in front of the store may repeat requests", r.header)
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return err
+	}
+	return fmt.Errorf("every put with %s was refused, though the condition held: %w", r.header, ErrUnsafe)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,14 +99,26 @@ func TestProbeJudgesOnlyOnProof(t *testing.T) {
 			return etag, err
 		}
 	}
+	repeatWinner := func(nth int32) quirk { // as nginx does when it loses an answer
+		var winners atomic.Int32
+		return func(cond bucket.Condition, put put) (string, error) {
+			etag, err := put(cond)
+			if err == nil && winners.Add(1) == nth {
+				return put(cond)
+			}
+			return etag, err
+		}
+	}
 	for name, c := range map[string]struct {
 		quirk quirk
 		want  error
 	}{
-		"some winners unanswered": {loseAnswers(nil, 3), nil},
-		"all winners unanswered":  {loseAnswers(nil, 1000), errLost},
-		"some losers unanswered":  {loseAnswers(bucket.ErrConditionFailed, 12), nil},
-		"all losers unanswered":   {loseAnswers(bucket.ErrConditionFailed, 1000), errLost},
+		"some winners unanswered":    {loseAnswers(nil, 3), nil},
+		"all winners unanswered":     {loseAnswers(nil, 1000), errLost},
+		"some losers unanswered":     {loseAnswers(bucket.ErrConditionFailed, 12), nil},
+		"all losers unanswered":      {loseAnswers(bucket.ErrConditionFailed, 1000), errLost},
+		"a first winner sent again":  {repeatWinner(1), nil},
+		"a second winner sent again": {repeatWinner(2), nil},
 		"If-Match ignored": {func(cond bucket.Condition, put put) (string, error) {
 			return put(bucket.Condition{Absent: cond.Absent})
 		}, bucket.ErrUnsafe},
