@@ -149,7 +149,10 @@ func translate(err, missing error) error {
 	}
 	switch r.Status {
 	case http.StatusNotFound:
-		r.Meaning = missing
+		// A listing confirms that an object is missing, and nothing confirms that of the bucket. So that takes an answer in GCS's own form.
+		if missing != bucket.ErrNoBucket || reported.Message != "" {
+			r.Meaning = missing
+		}
 	case http.StatusPreconditionFailed:
 		r.Meaning = bucket.ErrConditionFailed
 	case http.StatusConflict:

@@ -109,7 +109,7 @@ func TestAPageThatIsNotTheStoresIsNoListingNoObjectAndNoAbsence(t *testing.T) {
 				io.WriteString(w, body)
 			}, func(t *testing.T, b bucket.Bucket) {
 				for _, err := range tryAll(t.Context(), b)[:3] {
-					if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrConditionFailed) {
+					if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrNoBucket) || errors.Is(err, bucket.ErrConditionFailed) {
 						t.Errorf("%d %q: got %v", status, body, err)
 					}
 				}
