@@ -590,3 +590,14 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [guards-S3](bug-guards-S3-keys-on-leases-count-twice.md) Long keys on leases took a node past its memory
 - [store-D1 and record-A1](bug-store-D1-a-smaller-value-in-a-full-store.md) A full store refused a put that freed room
 - [store-D2 and store-D3](bug-store-D2-views-of-the-past-outgrew-memory.md) Reads of one key at old revisions took a node past its memory
+- [clients-E1](bug-clients-E1-no-leader-but-revoked.md) `Revoke` returned `no leader`, and the lease was revoked
+- [clients-E10](bug-clients-E10-npm-is-told-refused.md) npm's put was told "refused, not applied", and was applied
+- [clients-E2](bug-clients-E2-proxy-says-refused-but-revoked.md) Through a proxy, `Revoke` returned "refused, not applied", and was applied
+- [core-1](bug-core-1-ok-for-a-write-that-root-called-off.md) A write that root had called off was answered with success
+- [guards-S4](bug-guards-S4-a-dead-token-works-again.md) A token that had ended worked again
+- [known-E3](bug-known-E3-a-late-lock-without-an-id.md) A late `Lock` without a request id takes a place again (open)
+- [record-A3](bug-record-A3-copies-get-opposite-answers.md) Two copies under one id got opposite answers
+- [record-A9](bug-record-A9-a-first-copy-is-refused-though-applied.md) A first copy was told "refused, not applied" after a second had been applied
+- [callers-2](bug-callers-2-a-balancer-that-repeats-a-put.md) Behind nginx, a sound store was called unsafe
+- [stores-L5](bug-stores-L5-one-404-from-gcs.md) One passing 404 on `gs://` ended a node that was starting
+- [stores-L6](bug-stores-L6-names-that-end-in-a-dot.md) On Azure, nodes whose names end in a dot never found each other

@@ -113,6 +113,8 @@ func (c *Config) validate() error {
 	switch {
 	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
+	case strings.HasSuffix(c.Name, ".") && strings.HasPrefix(strings.ToLower(c.Bucket), "azblob:"):
+		return fmt.Errorf("--name %q: leave out the last dot, which Azure would drop from the name of the node's record", c.Name)
 	case p.Zone != "" && (!validName.MatchString(p.Zone) || len(p.Zone) > nameBytesMax):
 		return fmt.Errorf("--zone %q: use letters, digits, '.', '_' and '-'", p.Zone)
 	case c.DataDir == "" && !c.ReadOnly:

@@ -135,6 +135,7 @@ func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 	} {
 		requireRefusal(t, c, bad.reason, bad.flag, bad.value)
 	}
+	requireRefusal(t, c, "last dot", "--name", "a.example.com.", "--bucket", "azblob://container/x?endpoint="+c.EmulatorURL())
 	usage, err := c.Emulator().Counters(clustertest.Context(t))
 	must(t, err)
 	if puts := usage.Total[emulator.Put].Requests; puts > 0 {
