@@ -70,9 +70,6 @@ func backupCommand() *cobra.Command {
 			copier.Follow(ctx, *retention)
 			return nil
 		}
-		if err := from.AwaitTime(ctx, time.Now()); err != nil && ctx.Err() == nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no leader shows that the source's bucket is up to date, so the nodes' disks may have later confirmed writes.")
-		}
 		if err := copier.Once(ctx); err != nil {
 			return err
 		}

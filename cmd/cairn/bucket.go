@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
@@ -68,22 +69,24 @@ func (f *bucketFlag) openEither(cmd *cobra.Command) (*archive.Archive, *backup.B
 	return nil, copied, err
 }
 
-// openAt is open for a command that reads one moment, which it may also do in a backup.
+// openAt is open for a command that reads one moment, which it may also do in a backup. It refuses a time that the source is not shown to reach.
 func (f *bucketFlag) openAt(cmd *cobra.Command, at archive.RestorePoint) (_ *archive.Archive, isBackup bool, _ error) {
 	a, copied, err := f.openEither(cmd)
-	if copied == nil {
-		return a, false, err
+	if copied != nil {
+		stretch, err := copied.At(cmd.Context(), at)
+		return stretch.Archive, true, err
 	}
-	stretch, err := copied.At(cmd.Context(), at)
-	return stretch.Archive, true, err
+	if err == nil && !at.Time.IsZero() {
+		if err = reach.Time(cmd.Context(), a, at.Time); errors.Is(err, archive.ErrNotRetained) {
+			err = fmt.Errorf("%w. To do without any later writes, give --revision", err)
+		}
+	}
+	return a, false, err
 }
 
-// warnOfRollback is for commands that read the head as it is, and so give a true
-// but old answer if it has been rolled back. They report any other trouble themselves.
-func warnOfRollback(cmd *cobra.Command, a *archive.Archive) {
-	if _, err := a.CheckedHead(cmd.Context()); errors.Is(err, head.RolledBack) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. %s.\n", err, head.Remedy)
-	}
+// checkNewest is for commands that show what they can of a head that was rolled back, and must then fail.
+func checkNewest(cmd *cobra.Command, a *archive.Archive) error {
+	return a.CheckSource(cmd.Context(), head.Mark{})
 }
 
 func progressLogger(cmd *cobra.Command) *slog.Logger {

@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 )
 
 // slowBucket is how long a person waits before wondering whether the command hangs.
@@ -40,7 +42,11 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnOfRollback(cmd, a)
+		// What is shown of a rolled-back head or a copy is true, but not of the cluster as it is now.
+		outdated := checkNewest(cmd, a)
+		if outdated == nil {
+			outdated = reach.CheckHome(cmd.Context(), a, &v.Head)
+		}
 		records, err := a.CurrentNodes(cmd.Context(), v.Cluster)
 		if err != nil {
 			return err
@@ -49,12 +55,12 @@ func statusCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		c := status.Survey(ctx, v.Head, records)
-		if !*asJSON {
-			return c.WriteTable(cmd.OutOrStdout())
+		if c.Outdated = outdated != nil; !*asJSON {
+			return errors.Join(c.WriteTable(cmd.OutOrStdout()), outdated)
 		}
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
-		return encoder.Encode(c)
+		return errors.Join(encoder.Encode(c), outdated)
 	}
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/internal/tool/backup"
@@ -31,24 +32,28 @@ func verifyCommand() *cobra.Command {
 		if copied != nil {
 			return verifyBackup(cmd, copied)
 		}
-		warnOfRollback(cmd, a)
-		return verifyBucket(cmd, a)
+		if err = verifyBucket(cmd, a); head.IsLoss(err) {
+			return err
+		}
+		return errors.Join(err, checkNewest(cmd, a))
 	}
 	return cmd
 }
 
 func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
-	stretches, damaged, err := copied.Stretches(cmd.Context())
-	if len(damaged) > 0 {
-		err = fmt.Errorf("damaged objects: %v", damaged)
-	}
+	stretches, damage, err := copied.Stretches(cmd.Context())
+	err = errors.Join(append(damage, err)...)
 	for i, s := range stretches {
 		if i > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "the backup has a gap between revisions %d and %d\n", stretches[i-1].Tip.Revision, s.Floor.Revision)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup holds revisions %d to %d, the last written at %s\n",
 			max(s.Floor.Revision, 1), s.Tip.Revision, s.Written().UTC().Format(time.RFC3339))
-		err = errors.Join(err, verifyBucket(cmd, s.Archive))
+		if failed := verifyBucket(cmd, s.Archive); errors.Is(failed, backup.ErrExpired) && i+1 < len(stretches) {
+			fmt.Fprintln(cmd.OutOrStdout(), "those expired before they could be checked")
+		} else {
+			err = errors.Join(err, failed)
+		}
 	}
 	return err
 }
@@ -65,7 +70,7 @@ func verifyBucket(cmd *cobra.Command, a *archive.Archive) error {
 	fmt.Fprintf(out, "history through revision %d: %d chunks, %d indexes and %d snapshots are sound\n",
 		report.Head.Tip.Revision, report.Chunks, report.Indexes, report.Snapshots)
 	if report.Gone > 0 {
-		fmt.Fprintf(out, "%d more were deleted by the cluster before they could be checked\n", report.Gone)
+		fmt.Fprintf(out, "%d more had expired or been replaced before they could be checked\n", report.Gone)
 	}
 	if n := len(report.Damaged); n > 0 {
 		return fmt.Errorf("damaged objects: %d", n)

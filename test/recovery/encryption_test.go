@@ -260,7 +260,10 @@ func TestEveryToolWorksOnAnEncryptedClusterAndWhatItMakesIsEncrypted(t *testing.
 		"restore from a cluster that is not encrypted": func(to *lossScene) {
 			open := newEncryptedScene(to.t, "", 1)
 			open.plant()
-			to.restoreFrom(open)
+			if said, err := to.command(to.ctx, "restore", "--bucket", open.BucketURL(), "--to", to.BucketURL()).CombinedOutput(); err == nil {
+				to.t.Fatalf("a plain source passed for an encrypted one: %s", said)
+			}
+			to.restoreFrom(open, "--source-unencrypted")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

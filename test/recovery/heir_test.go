@@ -112,7 +112,7 @@ func TestNoCopyThatIsMadeBesideAnUnclaimedHeirPassesForWhole(t *testing.T) {
 	s.must(s.Emulator().ResetClient(s.ctx, old.Name))
 	for _, command := range [][]string{{"restore", "--time", time.Now().Format(time.RFC3339Nano)}, {"backup"}} {
 		to := strings.Replace(s.BucketURL(), "/"+cluster.Prefix+"?", "/"+command[0]+"?", 1)
-		if said, err := s.cairn("", append(command, "--to", to)...); !strings.Contains(said, "may have later") {
+		if said, err := s.cairn("", append(command, "--to", to)...); err == nil || !strings.Contains(said, "may have later") {
 			t.Errorf("cairn %s did not say that the bucket lacks writes: %v", command[0], err)
 		}
 	}

@@ -182,6 +182,14 @@ func TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen(t *te
 	if said, err := restoreNow("stranded"); err == nil || !strings.Contains(said, "only the disks of") {
 		t.Errorf("the restore was not refused, though the bucket lacks confirmed writes: %v", err)
 	}
+	for _, command := range []string{"restore", "backup"} {
+		if said, err := s.cairn("", command, "--to", "file://"+t.TempDir()); err == nil || !strings.Contains(said, "only the disks of") {
+			t.Errorf("cairn %s with no moment did not fail: %v", command, err)
+		}
+	}
+	if said, err := s.cairn("", "restore", "--to", "file://"+t.TempDir(), "--accept-loss"); err != nil || !strings.Contains(said, "holds 10 keys") {
+		t.Errorf("with --accept-loss it ended with %v", err)
+	}
 }
 
 func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) {
@@ -583,7 +591,7 @@ func TestARestoreOfTheLastMomentWarnsUnlessItsSourceWasAtRestThroughout(t *testi
 		}
 		meanwhile.Store(&do)
 		to := strings.NewReplacer("/"+cluster.Prefix+"?", "/"+source+"?", s.EmulatorURL(), gate.URL).Replace(s.BucketURL())
-		if said, err := s.cairn("", "restore", "--to", to); err != nil || strings.Contains(said, "Warning") != warns {
+		if said, err := s.cairn("", "restore", "--to", to); err != nil || strings.Contains(said, "later writes stay there") != warns {
 			t.Errorf("from a source that is %s: %v: %s", source, err, said)
 		}
 	}

@@ -2,13 +2,18 @@ package recovery
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
+	"math/big"
+	"math/bits"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -155,5 +160,41 @@ func TestUndoGoesOnPastDeadEndpointsLargePagesAndKeysThatAreRefused(t *testing.T
 	back, err := c.Get(s.ctx, "/lost/", clientv3.WithPrefix())
 	if s.must(err); len(back.Kvs) != 2 || string(back.Kvs[0].Key) != "/lost/b" || string(back.Kvs[1].Key) != "/lost/\xff\x00" {
 		t.Errorf("it put back %v", back.Kvs)
+	}
+}
+
+// collidingValues returns two large values that differ, and have one xxhash64. Bytes 32 to 39 make up for the first eight, whose lane they share.
+func collidingValues() (good, bad []byte) {
+	primes := [2]uint64{11400714785074694791, 14029467366897019727}
+	lane := func(value []byte) uint64 {
+		return bits.RotateLeft64(primes[0]+primes[1]+binary.LittleEndian.Uint64(value)*primes[1], 31) * primes[0]
+	}
+	good, bad = make([]byte, 4096), make([]byte, 4096)
+	copy(good, "price=10")
+	copy(bad, "price=99")
+	inverse := new(big.Int).ModInverse(new(big.Int).SetUint64(primes[1]), new(big.Int).Lsh(big.NewInt(1), 64)).Uint64()
+	binary.LittleEndian.PutUint64(bad[32:], (lane(good)-lane(bad))*inverse)
+	return good, bad
+}
+
+func TestUndoComparesLargeValuesAndNotTheirChecksums(t *testing.T) {
+	good, bad := collidingValues()
+	if xxhash.Sum64(good) != xxhash.Sum64(bad) {
+		t.Fatal("the values do not collide")
+	}
+	s := startQuick(t, 1)
+	c := clustertest.Client(t, s.Endpoints()...)
+	put := func(changed []byte) int64 {
+		response, err := c.Txn(s.ctx).Then(clientv3.OpPut("/changed", string(changed)), clientv3.OpPut("/same", string(good))).Commit()
+		s.must(err)
+		return response.Header.Revision
+	}
+	revision := put(good)
+	put(bad)
+	said, err := s.cairn("", "undo", "/", "--revision", fmt.Sprint(revision), "--yes", "--endpoints", s.Endpoints()[0])
+	s.must(err)
+	now, err := c.Get(s.ctx, "/changed")
+	if s.must(err); !bytes.Equal(now.Kvs[0].Value, good) || !strings.Contains(said, " 1 to update") {
+		t.Errorf("the value begins %q, after: %s", now.Kvs[0].Value[:8], said)
 	}
 }

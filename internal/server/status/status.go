@@ -139,6 +139,8 @@ type Cluster struct {
 	// newest in the bucket. If no node answered, the two are equal.
 	Committed int64 `json:"committed"`
 	Flushed   int64 `json:"flushed"`
+	// Outdated says that the bucket is not shown to be the cluster's home, with its newest head.
+	Outdated bool `json:"outdated,omitempty"`
 	// These three are the leader's.
 	Importing     bool   `json:"importing,omitempty"`
 	BucketFailing bool   `json:"bucket_failing"`

@@ -39,6 +39,8 @@ var (
 	// ErrGone says that an object was deleted after a newer head dropped it.
 	// Read the head again.
 	ErrGone = errors.New("object is gone")
+	// ErrNoHead says that the head was missing at one read, so that nothing could be judged by it.
+	ErrNoHead = errors.New("the head has gone missing meanwhile")
 	// ErrNoCluster says that there is neither a head nor any other trace of a cluster.
 	ErrNoCluster = errors.New("the bucket holds no cluster: check the URL's prefix")
 	// ErrNotRetained says that what was asked for lies outside the manifest's history.

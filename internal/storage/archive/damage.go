@@ -119,7 +119,10 @@ func (a *Archive) explainMissing(ctx context.Context, o object) error {
 	if err != nil {
 		return err
 	}
-	if v.Counter != 0 && o.namedBy(ctx, v.Manifest) {
+	if v.Counter == 0 {
+		return fmt.Errorf("%s: %w, and %w", o.name, ErrGone, ErrNoHead)
+	}
+	if o.namedBy(ctx, v.Manifest) {
 		return a.damaged(o.name, errors.New("it is missing"))
 	}
 	return fmt.Errorf("%s: %w", o.name, ErrGone)

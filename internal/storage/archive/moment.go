@@ -29,34 +29,59 @@ const (
 	futureSlack = time.Minute
 )
 
+// headsToPresent is how many heads a reader must see for the last to have been made since it began: one may have been on its way.
+const headsToPresent = 3
+
+// A HomeCheck fails unless the bucket, whose head has just been read, is still its cluster's home. See package reach.
+type HomeCheck func(context.Context, *head.Head) error
+
 // AwaitTime returns once the bucket has every write that was confirmed by that time. A leader
 // shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
-func (a *Archive) AwaitTime(ctx context.Context, at time.Time) error {
+func (a *Archive) AwaitTime(ctx context.Context, at time.Time, home HomeCheck) error {
+	return a.await(ctx, at, false, home)
+}
+
+// AwaitPresent is AwaitTime for the moment of the call. It goes by the leader's clock where that differs from this machine's.
+func (a *Archive) AwaitPresent(ctx context.Context, home HomeCheck) error {
+	return a.await(ctx, a.opts.Now(), true, home)
+}
+
+func (a *Archive) await(ctx context.Context, at time.Time, present bool, home HomeCheck) error {
 	ctx = WithRestoreRetries(ctx)
+	moment := at.Format(time.RFC3339)
+	var counters []uint64
 	for waited := time.Duration(0); ; waited += restorePause {
 		asked := a.opts.Now()
 		v, loss := a.CheckedHead(ctx)
-		if loss != nil && !errors.Is(loss, head.RolledBack) {
-			return loss
+		if err := explainHead(v, loss); err != nil && !errors.Is(err, head.RolledBack) {
+			return err
 		}
-		if v.Counter == 0 || at.UnixMilli() < v.Flushed && v.Flushed <= v.Written {
+		if present && len(counters) < headsToPresent && !slices.Contains(counters, v.Counter) {
+			counters, waited = append(counters, v.Counter), 0
+			if len(counters) == headsToPresent || v.Written > a.opts.Now().UnixMilli() {
+				at = time.UnixMilli(v.Written)
+			}
+		}
+		if at.UnixMilli() < v.Flushed && v.Flushed <= v.Written {
 			return nil
 		}
 		switch last, err := a.lastEntryBy(ctx, v.Manifest, at); {
 		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
-		case err != nil || last < v.Tip.Index:
+		case err != nil || last < v.Tip.Index && (!present || len(v.Voters) > 0):
 			return err
 		case loss != nil:
-			return fmt.Errorf("%s is %w: %w", at.Format(time.RFC3339), ErrNotRetained, loss)
-		case at.After(a.opts.Now().Add(stampSlack)):
-			return fmt.Errorf("%s is %w: it is in the future", at.Format(time.RFC3339), ErrNotRetained)
-		case at.After(asked) && waited <= stampSlack: // writes may yet be confirmed by then
+			return fmt.Errorf("%s is %w: %w", moment, ErrNotRetained, explainHead(v, loss))
+		case !present && at.After(a.opts.Now().Add(stampSlack)):
+			return fmt.Errorf("%s is %w: it is in the future", moment, ErrNotRetained)
+		case !present && at.After(asked) && waited <= stampSlack: // writes may yet be confirmed by then
 		case len(v.Voters) == 0:
-			return nil
+			return home(ctx, &v.Head)
 		case waited > v.Lease:
-			return fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes. "+
-				"Start those nodes, or run `cairn recover` if they are gone. To do without those writes, give --revision %[3]d",
-				at.Format(time.RFC3339), ErrNotRetained, v.Tip.Revision, v.Voters)
+			if err := home(ctx, &v.Head); err != nil {
+				return err
+			}
+			return fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes. Start those nodes, or run `cairn recover` if they are gone",
+				moment, ErrNotRetained, v.Tip.Revision, v.Voters)
 		}
 		if err := a.opts.Sleep(ctx, restorePause); err != nil {
 			return err

@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/binary"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -84,17 +84,29 @@ func (a *Archive) CopyChunks(ctx context.Context, chunks []head.Chunk, sink Sink
 	})
 }
 
-// CopySnapshot gives sink those of s's objects that are not among had.
-func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, had []bucket.Object, sink Sink) error {
+// CheckCopy checks every byte of a whole object that Sink was once given, perhaps under another key. It does not see a cut between two sections.
+func (a *Archive) CheckCopy(name string, data []byte) error {
+	if strings.HasPrefix(name, objname.ChunksPrefix) {
+		data = data[:max(len(data)-trailerBytes, 0)]
+	}
+	_, err := splitSections(a.opts.Keys, name, 0, data)
+	return err
+}
+
+// CopySnapshot gives sink those of s's objects that it lacks. has is asked of each part, with the size that it should have.
+func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, has func(ctx context.Context, name string, bytes int64) (bool, error), sink Sink) error {
 	contents, err := a.contents(ctx, s)
 	if err != nil {
 		return err
 	}
-	parts := slices.DeleteFunc(append(partsOf(s, contents), part{name: objname.Meta(s)}), func(p part) bool {
-		return slices.ContainsFunc(had, func(o bucket.Object) bool { return o.Name == p.name })
-	})
+	parts := append(partsOf(s, contents), part{name: objname.Meta(s)})
 	progress := a.newProgress("copying a snapshot", len(parts))
 	return pipeline(ctx, a, parts, func(p part) int64 { return p.bytes }, func(ctx context.Context, p part) (struct{}, error) {
+		if p.name != objname.Meta(s) {
+			if done, err := has(ctx, p.name, p.bytes); done || err != nil {
+				return struct{}{}, err
+			}
+		}
 		data, sections, err := a.download(ctx, snapshotObject(s, p.name), 0, p.bytes, nil)
 		if err == nil && p.name == objname.Meta(s) { // its size is not known, so it may have been cut between sections
 			if _, err = decodePartLayouts(sections, s.Parts); err != nil {

@@ -49,14 +49,21 @@ func (a *Archive) Restore(ctx context.Context, from *store.State) (*store.State,
 }
 
 // RestoreAt is Restore for a past moment, which may lie before the compaction.
-// It returns ErrNotRetained if the bucket does not hold that moment.
+// It returns ErrNotRetained if the bucket does not hold that moment. It takes the bucket for
+// its cluster's home, so a caller that may have been given a copy asks package reach first.
 func (a *Archive) RestoreAt(ctx context.Context, at RestorePoint) (*store.State, head.Version, error) {
 	if !at.Time.IsZero() {
-		if err := a.AwaitTime(ctx, at.Time); err != nil {
+		if err := a.AwaitTime(ctx, at.Time, func(context.Context, *head.Head) error { return nil }); err != nil {
 			return nil, head.Version{}, err
 		}
 	}
 	state, v, err := (&restorer{Archive: a, stop: at}).run(ctx)
+	if err == nil && v.Counter == 0 {
+		return nil, v, fmt.Errorf("restore: %w", ErrNoHead)
+	}
+	if err == nil {
+		err = CheckWhole(state)
+	}
 	if err == nil && at.Time.IsZero() && at.Revision != 0 && state.Revision() != at.Revision {
 		return nil, v, fmt.Errorf("revision %d is %w: the nearest before it is %d", at.Revision, ErrNotRetained, state.Revision())
 	}
@@ -64,6 +71,15 @@ func (a *Archive) RestoreAt(ctx context.Context, at RestorePoint) (*store.State,
 		return nil, v, fmt.Errorf("%s is %w: the cluster had not begun", at.Time.Format(time.RFC3339), ErrNotRetained)
 	}
 	return state, v, err
+}
+
+// CheckWhole refuses the state at which a live import starts. That is what etcd had left of the revision
+// before its last compaction, so it lacks every key that the next revision changed.
+func CheckWhole(s *store.State) error {
+	if s.Source().Importing() && s.Position().Index == 1 && s.Revision() > entry.Origin.Revision {
+		return fmt.Errorf("revision %d is %w, which starts at revision %d, where etcd had been compacted", s.Revision(), ErrNotRetained, s.Revision()+1)
+	}
+	return nil
 }
 
 // Reach is one attempt at Restore, for a manifest that no head has yet.

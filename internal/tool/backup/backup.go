@@ -1,17 +1,18 @@
 // Package backup keeps a second copy of a cluster's history in another bucket, and reads it back.
 // docs/reference/formats/backup.md describes the objects.
 //
-// A backup is the source's own chunks and snapshots, each checked on its way. No object is ever replaced, and nothing
-// says how far the copy reaches: that follows from a listing. So there is no moment at which a kill leaves it
-// inconsistent. Only what a head has named is copied, and only while that head's history passes through all that is there.
+// A backup is the source's own chunks and snapshots, each checked on its way. No object is ever replaced, and how far
+// the copy reaches follows from a listing. So there is no moment at which a kill leaves it inconsistent. What has been
+// reported is noted first, so that a listing which falls short of it shows a loss.
+// Only what a head has named is copied, and only while that head's history passes through all that is there.
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -32,9 +33,6 @@ const (
 	// dataPrefix keeps the source's objects where not even `cairn recover` looks, should the marker be lost.
 	dataPrefix     = "data/"
 	finishedPrefix = "finished/"
-	// Under these, empty objects are named by numbers: the ends of the source's blocks of
-	// revisions, and the backup's last entry at each time that the source was seen to lack it.
-	givenPrefix, partedPrefix = "given/", "parted/"
 
 	// requestsMax bounds the small requests that are in flight together.
 	requestsMax = 64
@@ -108,20 +106,47 @@ func (b *Backup) list(ctx context.Context, prefix string) (objects []bucket.Obje
 	return objects, err
 }
 
-// put stores an object unless it is there. A store that forbids overwriting may say so by denying access.
+// errSpoiled says that an object in the backup stands where a sound one should go.
+var errSpoiled = errors.New("is damaged, and a backup overwrites nothing: delete that object, or begin another backup in a new prefix")
+
+// put stores an object unless a sound one is there. A store that forbids overwriting may say so by denying access.
 func (b *Backup) put(ctx context.Context, name string, data []byte) error {
-	return b.data.Retry(ctx, func() error {
+	var (
+		found  []byte
+		exists bool
+	)
+	err := b.data.Retry(ctx, func() error {
 		_, err := b.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
 		if errors.Is(err, bucket.ErrConditionFailed) || errors.Is(err, bucket.ErrDenied) {
-			if found, _ := b.list(ctx, name); len(found) > 0 && found[0].Name == name && found[0].Bytes == int64(len(data)) {
-				return nil
+			var failed error
+			if found, failed = b.get(ctx, name); failed == nil {
+				exists, err = true, nil
 			}
 		}
-		if err != nil {
-			return fmt.Errorf("put %s in the backup: %w", name, err)
-		}
-		return nil
+		return err
 	})
+	if err != nil {
+		return fmt.Errorf("put %s in the backup: %w", name, err)
+	}
+	if !exists || bytes.Equal(found, data) {
+		return nil
+	}
+	return b.check(name, found, int64(len(data)))
+}
+
+// check judges an object that was there already. A change of key gives the source's other bytes, but the same size.
+func (b *Backup) check(name string, found []byte, size int64) (err error) {
+	if object, isData := strings.CutPrefix(name, dataPrefix); !isData {
+		_, err = head.DecodeFromBackup[head.Snapshot](found) // or the marker, whose envelope is the same
+	} else if int64(len(found)) != size {
+		err = codec.ErrCorrupt
+	} else {
+		err = b.data.CheckCopy(object, found)
+	}
+	if errors.Is(err, codec.ErrCorrupt) {
+		return fmt.Errorf("the backup's %s %w", name, errSpoiled)
+	}
+	return err
 }
 
 func (b *Backup) delete(ctx context.Context, names []string) error {
@@ -149,35 +174,47 @@ func finishedName(s head.Snapshot) string {
 	return fmt.Sprintf("%s%016d.e%d.%d", finishedPrefix, s.At.Index, s.Epoch, s.Serial)
 }
 
-// survey lists the backup.
-func (b *Backup) survey(ctx context.Context) (c catalog, _ error) {
+// survey lists the backup. A copier may be at work, so it reads what was claimed before what is there, and what has expired after.
+func (b *Backup) survey(ctx context.Context) (c catalog, err error) {
+	if c.claims, err = b.claims(ctx); err != nil {
+		return c, err
+	}
 	finished, err := b.list(ctx, finishedPrefix)
 	if err != nil {
 		return c, err
 	}
-	bases := make([]base, len(finished))
+	bases, spoiled := make([]base, len(finished)), make([]bool, len(finished))
 	if err := each(ctx, len(finished), func(ctx context.Context, i int) error {
 		data, err := b.get(ctx, finished[i].Name)
 		if bases[i].finished = finished[i].Modified; err == nil {
 			bases[i].Snapshot, err = head.DecodeFromBackup[head.Snapshot](data)
 		}
-		if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) {
-			b.opts.Logger.Warn("passing over a snapshot of the backup", "object", finished[i].Name, "error", err)
+		if spoiled[i] = errors.Is(err, codec.ErrCorrupt); spoiled[i] || errors.Is(err, bucket.ErrNotFound) {
 			return nil
 		}
 		return err
 	}); err != nil {
 		return c, err
 	}
-	for _, s := range bases {
+	for i, s := range bases {
+		var index entry.Index
 		if s.Cluster == b.Cluster {
 			c.addBase(s)
+		} else if _, err := fmt.Sscanf(finished[i].Name, finishedPrefix+"%d.", &index); err == nil && spoiled[i] {
+			c.spoiled = append(c.spoiled, archive.Listed{Object: finished[i], Last: index})
 		}
 	}
 	chunks, err := b.data.ListChunks(ctx, b.Cluster)
+	if err != nil {
+		return c, err
+	}
 	for _, l := range chunks {
 		c.addChunk(l)
 	}
+	if len(c.claims) > 0 && c.claims[0].through == 0 {
+		c.addBase(origin)
+	}
+	c.expired, err = b.expired(ctx)
 	return c, err
 }
 
@@ -198,20 +235,4 @@ func (b *Backup) entryAt(ctx context.Context, c *catalog, index entry.Index) (_ 
 		}
 	}
 	return entry.Position{}, 0, nil
-}
-
-// note records a number under a prefix.
-func (b *Backup) note(ctx context.Context, prefix string, number int64) error {
-	return b.put(ctx, fmt.Sprintf("%s%019d", prefix, number), nil)
-}
-
-// noted returns the highest number under a prefix, or 0.
-func (b *Backup) noted(ctx context.Context, prefix string) (end int64, _ error) {
-	objects, err := b.list(ctx, prefix)
-	for _, o := range objects {
-		if n, err := strconv.ParseInt(strings.TrimPrefix(o.Name, prefix), 10, 64); err == nil {
-			end = max(end, n)
-		}
-	}
-	return end, err
 }

@@ -267,7 +267,7 @@ func TestDamageInTheSourceIsNotCopied(t *testing.T) {
 	sound := w.state().Revision()
 	w.write(2)
 	w.flip(w.source, objname.Chunk(w.head.Chunks[4]))
-	if err := w.tryBackup(w.locked(), 0); !isDamage(err) {
+	if err := w.tryBackup(w.locked(), 0); !archive.IsDamage(err) {
 		t.Fatalf("a backup past a damaged chunk ended with %v", err)
 	}
 	w.wantRestore(archive.RestorePoint{}, sound)

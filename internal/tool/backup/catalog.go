@@ -19,10 +19,30 @@ type base struct {
 
 var origin = base{Snapshot: head.Snapshot{At: entry.Origin}}
 
-// A catalog is what a backup holds. Both lists are in the order of history.
+// A catalog is what a backup holds. The lists are in the order of history.
 type catalog struct {
-	bases  []base
-	chunks []archive.Listed
+	bases   []base
+	chunks  []archive.Listed
+	claims  []claim
+	spoiled []archive.Listed // the descriptions of snapshots that cannot be read
+	expired entry.Index      // what lies before this entry may go at any time
+}
+
+// lastClaim returns the furthest, and whether there is one.
+func (c *catalog) lastClaim() (claim, bool) {
+	if len(c.claims) == 0 {
+		return claim{}, false
+	}
+	return c.claims[len(c.claims)-1], true
+}
+
+// highest returns the furthest entry that any object has, restorable or not.
+func (c *catalog) highest() entry.Index {
+	highest := c.tip()
+	for _, l := range c.chunks {
+		highest = max(highest, l.Last)
+	}
+	return highest
 }
 
 func (c *catalog) findChunk(name string) (int, bool) {
@@ -66,12 +86,12 @@ func (c *catalog) chain(from entry.Index) (run []archive.Listed) {
 	return run
 }
 
-// reach returns the last entry that can be restored from b.
-func (c *catalog) reach(b base) entry.Index {
-	if run := c.chain(b.At.Index); len(run) > 0 {
+// reach returns the last entry that can be restored from the state at an entry.
+func (c *catalog) reach(from entry.Index) entry.Index {
+	if run := c.chain(from); len(run) > 0 {
 		return run[len(run)-1].Last
 	}
-	return b.At.Index
+	return from
 }
 
 // tip returns the last entry that can be restored, or 0.
@@ -79,7 +99,7 @@ func (c *catalog) tip() entry.Index {
 	if len(c.bases) == 0 {
 		return 0
 	}
-	return c.reach(c.bases[len(c.bases)-1])
+	return c.reach(c.bases[len(c.bases)-1].At.Index)
 }
 
 // firstEnd returns the first place, no earlier than floor, at which the restorable history breaks off.
@@ -88,7 +108,7 @@ func (c *catalog) firstEnd(floor entry.Index) (end entry.Index, found bool) {
 		if i > 0 && b.At.Index <= end {
 			continue
 		}
-		if end = c.reach(b); end >= floor {
+		if end = c.reach(b.At.Index); end >= floor {
 			return end, true
 		}
 	}

@@ -21,10 +21,6 @@ import (
 // damagePause is how long a damaged object of the source's is left alone. Its cluster may have mended it by then.
 const damagePause = time.Minute
 
-// ErrDiverged says that the source's history cannot be taken to pass through the backup's.
-var ErrDiverged = errors.New("the source was rolled back or recovered, and does not show that it kept all the writes that the backup has, so nothing more is copied. " +
-	"Put its newest head back, or keep this backup as it is and begin another in a new prefix")
-
 // A Copier brings a backup up to date. It only reads the source. Chunks and snapshots
 // can be copied side by side, so that a snapshot of many gigabytes holds up no write.
 type Copier struct {
@@ -38,12 +34,16 @@ type Copier struct {
 	highest entry.Position // the furthest entry that any object in the backup may have
 	parted  entry.Index    // highest's, when the source was last seen to lack it
 	cursor  entry.Index    // no chunk is wanted up to here, unless it is 0
+	// identity is the source's, as last noted, and identities counts those notes.
+	identity, identities uint64
+	vouched              int64 // the last time, by a leader's clock, for which a head has spoken
 
 	mu      sync.Mutex
 	catalog catalog
 	head    head.Head // the source's last that passed the checks
 	damage  map[string]damage
-	// revision is the last that can be restored. The backup has all that the source's bucket had at the time current.
+	lost    bool // chunks have left the catalog, so the cursor is wrong
+	// revision is the last that has been claimed. The backup has every write that was confirmed by the time current.
 	revision int64
 	current  time.Time
 }
@@ -77,22 +77,25 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 	if c.catalog, err = c.backup.survey(ctx); err != nil {
 		return err
 	}
-	parted, err := c.backup.noted(ctx, partedPrefix)
+	parted, err := c.backup.lastNote(ctx, partedPrefix)
 	if err != nil {
 		return err
 	}
-	c.parted = entry.Index(parted)
-	tip, wall, err := c.backup.entryAt(ctx, &c.catalog, c.catalog.tip())
+	source, err := c.backup.lastNote(ctx, sourcePrefix)
 	if err != nil {
 		return err
 	}
-	if tip.Index > 0 {
-		c.revision, c.current = tip.Revision, time.UnixMilli(min(wall, c.now().UnixMilli()))
+	c.parted, c.identities, c.identity = entry.Index(parted[0]), source[0], source[1]
+	if k, _ := c.catalog.lastClaim(); k.through <= c.catalog.tip() {
+		end, wall, err := c.backup.entryAt(ctx, &c.catalog, k.through)
+		if err != nil {
+			return err
+		}
+		if end.Index > 0 {
+			c.revision, c.current = end.Revision, time.UnixMilli(min(wall, c.now().UnixMilli()))
+		}
 	}
-	highest := c.catalog.tip()
-	for _, l := range c.catalog.chunks {
-		highest = max(highest, l.Last)
-	}
+	highest := c.catalog.highest()
 	if c.highest, _, err = c.backup.entryAt(ctx, &c.catalog, highest); err == nil && c.highest.Index != highest {
 		return fmt.Errorf("its last chunk, which ends with entry %d, is damaged: delete that object, or begin another backup in a new prefix", highest)
 	}
@@ -126,41 +129,18 @@ func (c *Copier) readHead(ctx context.Context) (*head.Head, error) {
 	if err := c.checkLineage(ctx, h); err != nil {
 		return nil, err
 	}
-	if c.highest = h.Tip; !last.SameLeader(h) {
+	if !last.SameLeader(h) {
+		if err := c.noteIdentity(ctx, h); err != nil {
+			return nil, err
+		}
 		c.cursor = 0 // a recovery may name other chunks for the same entries
 	}
+	c.highest = h.Tip
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.head = *h
 	maps.DeleteFunc(c.damage, func(_ string, d damage) bool { return c.now().Sub(d.found) >= damagePause })
 	return h, nil
-}
-
-// checkLineage trusts a source that no longer has the backup's last entry only if nothing has cast doubt on it since.
-func (c *Copier) checkLineage(ctx context.Context, h *head.Head) error {
-	switch {
-	case c.highest.Index == 0, c.highest == h.Tip:
-		return nil
-	case c.highest.Index >= h.Tip.Index:
-		return c.part(ctx, ErrDiverged)
-	}
-	kinship, err := c.source.Kinship(ctx, h.Manifest, c.highest)
-	doubted := h.Recovered > c.highest.Epoch || c.parted >= c.highest.Index
-	if err == nil && (kinship == archive.OffHistory || kinship == archive.Unproven && doubted) {
-		return c.part(ctx, ErrDiverged)
-	}
-	return err
-}
-
-// part records that the source has left the backup's history, since its retention will drop the evidence. It returns the reason.
-func (c *Copier) part(ctx context.Context, reason error) error {
-	if c.parted < c.highest.Index {
-		if err := c.backup.note(ctx, partedPrefix, int64(c.highest.Index)); err != nil {
-			return errors.Join(reason, err)
-		}
-		c.parted = c.highest.Index
-	}
-	return reason
 }
 
 // bestBase returns the source's newest that is not known to be damaged, or else its newest. The caller holds mu.
@@ -187,6 +167,9 @@ func (c *Copier) store(ctx context.Context, name string, data []byte) error {
 // copyChunks copies those of h's that lengthen the backup's history, or follow the best base. It goes on past damage, and then returns it.
 func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
 	c.mu.Lock()
+	if c.lost {
+		c.cursor, c.lost = 0, false
+	}
 	from := c.bestBase().At.Index
 	if c.cursor > 0 && c.cursor >= h.Floor.Index {
 		from = min(from, c.cursor)
@@ -249,7 +232,16 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 		return err
 	})
 	if err == nil {
-		err = c.source.CopySnapshot(ctx, s, had, c.store)
+		err = c.source.CopySnapshot(ctx, s, func(ctx context.Context, name string, size int64) (bool, error) {
+			if !slices.ContainsFunc(had, func(o bucket.Object) bool { return o.Name == name }) {
+				return false, nil
+			}
+			found, err := c.backup.get(ctx, dataPrefix+name)
+			if err != nil {
+				return false, err
+			}
+			return true, c.backup.check(dataPrefix+name, found, size)
+		}, c.store)
 	}
 	if err == nil {
 		err = c.backup.put(ctx, finishedName(s), head.EncodeForBackup(s))
@@ -258,13 +250,11 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 	defer c.mu.Unlock()
 	if err == nil {
 		c.catalog.addBase(base{s, c.now()})
-	} else if isDamage(err) {
+	} else if archive.IsDamage(err) || errors.Is(err, errSpoiled) {
 		c.damage[objname.Snapshot(s)] = damage{err, c.now()}
 	}
 	return err == nil, err
 }
-
-func isDamage(err error) bool { return errors.As(err, new(*archive.DamageError)) }
 
 // copyLedger notes which revisions the source's restores may use, so that one from the backup keeps clear of them.
 func (c *Copier) copyLedger(ctx context.Context) error {
@@ -272,19 +262,8 @@ func (c *Copier) copyLedger(ctx context.Context) error {
 	if err != nil || given == 0 {
 		return err
 	}
-	if noted, err := c.backup.noted(ctx, givenPrefix); err != nil || noted >= given {
+	if noted, err := c.backup.lastNote(ctx, givenPrefix); err != nil || noted[0] >= uint64(given) {
 		return err
 	}
-	return c.backup.note(ctx, givenPrefix, given)
-}
-
-// noteIfCurrent reports whether the backup can restore the tip of h, which was read no earlier than asked.
-func (c *Copier) noteIfCurrent(h *head.Head, asked time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.catalog.tip() < h.Tip.Index {
-		return false
-	}
-	c.revision, c.current = h.Tip.Revision, asked
-	return true
+	return c.backup.note(ctx, givenPrefix, uint64(given))
 }

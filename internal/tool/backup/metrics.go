@@ -12,11 +12,11 @@ func (c *Copier) Metrics() *prometheus.Registry {
 	registry.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cairn_backup_lag_seconds",
-			Help: "How long ago the source's bucket held nothing that the backup cannot restore. Infinite until it can restore anything.",
+			Help: "How long ago the cluster is last known to have confirmed nothing that the backup cannot restore. Infinite until it can restore anything.",
 		}, c.lagSeconds),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cairn_backup_revision",
-			Help: "The revision that the source's bucket had reached then.",
+			Help: "The last revision that the backup can restore.",
 		}, func() float64 { return float64(c.Revision()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "cairn_backup_copied_bytes_total",

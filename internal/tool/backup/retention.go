@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
@@ -30,11 +31,14 @@ func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 	if c.now().Sub(bases[0].finished) < retention {
 		return nil
 	}
+	floor := bases[0].At.Index
+	if err := c.noteExpiry(ctx, floor, retention); err != nil {
+		return err
+	}
 	// A snapshot must stop counting as whole before any of it goes.
 	if err := c.backup.delete(ctx, finished); err != nil {
 		return err
 	}
-	floor := bases[0].At.Index
 	parts, err := c.backup.data.ListSnapshots(ctx, c.backup.Cluster)
 	if err != nil {
 		return err
@@ -61,4 +65,34 @@ func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 	defer c.mu.Unlock()
 	c.catalog.chunks = slices.DeleteFunc(c.catalog.chunks, expired)
 	return nil
+}
+
+// noteExpiry tells readers that what lies before floor is given up, and not lost. It deletes the
+// notes that this outdates first, so that nothing is given up in a store that forbids deleting.
+func (c *Copier) noteExpiry(ctx context.Context, floor entry.Index, retention time.Duration) error {
+	earlier, err := c.backup.notes(ctx, expiredPrefix)
+	if err != nil || floor == 0 || len(earlier) > 0 && earlier[len(earlier)-1].numbers[0] >= uint64(floor) {
+		return err
+	}
+	var names []string
+	for _, n := range earlier[:max(len(earlier)-1, 0)] {
+		if c.now().Sub(n.modified) >= retention {
+			names = append(names, n.name)
+		}
+	}
+	outdated := func(k claim) bool { return k.through < floor }
+	c.mu.Lock()
+	for _, k := range c.catalog.claims {
+		if outdated(k) {
+			names = append(names, k.name())
+		}
+	}
+	c.mu.Unlock()
+	if err := c.backup.delete(ctx, names); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.catalog.claims = slices.DeleteFunc(c.catalog.claims, outdated)
+	c.mu.Unlock()
+	return c.backup.note(ctx, expiredPrefix, uint64(floor))
 }

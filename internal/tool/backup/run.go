@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 )
 
 const (
@@ -16,15 +18,31 @@ const (
 	pollInterval = time.Second
 	// slowInterval is how often it looks for new blocks of revisions, and repeats a complaint.
 	slowInterval = time.Minute
+	// surveyInterval is how often it lists the backup again. That is well within a source's default retention.
+	surveyInterval = 15 * time.Minute
 	// roundsMax lets Once pass over each of a head's snapshots, should all but the last be damaged.
 	roundsMax = 10
 )
 
-// Once returns nil when the backup can restore all that the source's bucket held as it was called.
+// Once returns nil when the backup can restore every write that was confirmed before the call.
+// If the source does not show that it has them all, what it does have is copied all the same.
 func (c *Copier) Once(ctx context.Context) error {
+	began := c.now()
+	unproven := reach.Present(ctx, c.source)
+	if err := c.catchUp(ctx); err != nil {
+		return err
+	}
+	if unproven != nil {
+		return fmt.Errorf("the backup has all that the source's bucket has, through revision %d, but may lack confirmed writes: %w", c.Revision(), unproven)
+	}
+	c.setCurrent(began)
+	return nil
+}
+
+// catchUp returns nil when the backup can restore all that the source's bucket held as it was called.
+func (c *Copier) catchUp(ctx context.Context) error {
 	var obstacle error
 	for range roundsMax {
-		asked := c.now()
 		h, err := c.readHead(ctx)
 		if err != nil {
 			return err
@@ -37,9 +55,13 @@ func (c *Copier) Once(ctx context.Context) error {
 		if !canBeGotAround(snapshotErr) {
 			return snapshotErr
 		}
-		if obstacle = cmp.Or(snapshotErr, chunksErr, obstacle); c.noteIfCurrent(h, asked) {
-			if isDamage(obstacle) {
-				c.backup.opts.Logger.Warn("the source is damaged, so the backup may lack some earlier moments", "error", obstacle)
+		reached, err := c.claimTip(ctx, h)
+		if err != nil {
+			return err
+		}
+		if obstacle = cmp.Or(snapshotErr, chunksErr, obstacle); reached {
+			if archive.IsDamage(obstacle) {
+				c.backup.opts.Logger.Warn("the source is damaged, and the backup has done without that object", "error", obstacle)
 			}
 			return c.copyLedger(ctx)
 		}
@@ -49,7 +71,7 @@ func (c *Copier) Once(ctx context.Context) error {
 
 // canBeGotAround reports whether another snapshot, or a newer head, may do without what could not be copied.
 func canBeGotAround(err error) bool {
-	return err == nil || isDamage(err) || errors.Is(err, archive.ErrGone)
+	return err == nil || archive.IsDamage(err) || errors.Is(err, archive.ErrGone)
 }
 
 // Follow keeps the backup up to date until ctx ends. It logs and counts each failure, and tries again.
@@ -57,18 +79,15 @@ func canBeGotAround(err error) bool {
 func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() {
-		c.repeat(ctx, "copying new writes", pollInterval, func() error {
-			asked := c.now()
-			h, err := c.readHead(ctx)
-			if err == nil {
-				err = c.copyChunks(ctx, h)
-				c.noteIfCurrent(h, asked)
-			}
-			return err
-		})
+		c.repeat(ctx, "copying new writes", pollInterval, func() error { return c.poll(ctx) })
 	})
 	jobs.Go(func() {
+		surveyed := time.Now()
 		c.repeat(ctx, "copying and expiring snapshots", pollInterval, func() error {
+			if time.Since(surveyed) >= surveyInterval {
+				surveyed = time.Now()
+				return c.forgetLost(ctx)
+			}
 			if copied, err := c.copySnapshot(ctx); !copied {
 				return err
 			}
@@ -77,6 +96,21 @@ func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
 	})
 	jobs.Go(func() { c.repeat(ctx, "copying the ledger", slowInterval, func() error { return c.copyLedger(ctx) }) })
 	jobs.Wait()
+}
+
+// poll copies the chunks of the source's newest head.
+func (c *Copier) poll(ctx context.Context) error {
+	asked := c.now()
+	h, err := c.readHead(ctx)
+	if err != nil {
+		return err
+	}
+	obstacle := c.copyChunks(ctx, h)
+	reached, err := c.claimTip(ctx, h)
+	if reached {
+		err = c.noteTime(ctx, h, asked)
+	}
+	return errors.Join(obstacle, err)
 }
 
 func (c *Copier) repeat(ctx context.Context, job string, interval time.Duration, step func() error) {

@@ -108,6 +108,9 @@ func (in *Inspector) Snapshot(ctx context.Context, which string) error {
 			continue
 		}
 		state, err := in.archive.LoadSnapshot(ctx, s)
+		if err == nil {
+			err = archive.CheckWhole(state)
+		}
 		if err != nil {
 			return err
 		}

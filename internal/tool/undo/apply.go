@@ -8,8 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 // A transaction stays well within the default limits on a request, unless one value is larger.
@@ -75,11 +73,11 @@ func (p *Plan) write(ctx context.Context, batch []change) (*clientv3.TxnResponse
 	for _, c := range batch {
 		op := clientv3.OpDelete(string(c.key))
 		if c.past != nil {
-			loaded := []*entry.KeyValue{c.past}
-			if err := p.values.Load(ctx, loaded, nil); err != nil {
+			value, err := p.pastValue(ctx, c)
+			if err != nil {
 				return nil, err
 			}
-			op = clientv3.OpPut(string(c.key), string(loaded[0].Value.Bytes()), clientv3.WithLease(clientv3.LeaseID(c.past.Lease)))
+			op = clientv3.OpPut(string(c.key), string(value), clientv3.WithLease(clientv3.LeaseID(c.past.Lease)))
 		}
 		unchanged := clientv3.Compare(clientv3.ModRevision(string(c.key)), "=", c.seen)
 		guarded = append(guarded, clientv3.OpTxn([]clientv3.Cmp{unchanged}, []clientv3.Op{op}, nil))

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 	"github.com/cairn-kv/cairn/internal/storage/archive/spool"
 )
 
@@ -34,6 +36,8 @@ type change struct {
 	key  []byte
 	past *entry.KeyValue // nil if the key did not exist
 	seen int64           // its ModRevision when the plan was made, or 0 if it did not exist
+	// twin is the hash of a large value that it has now, if only reading the past one can tell the two apart.
+	twin *[sha256.Size]byte
 }
 
 func (c change) verb() string {
@@ -70,7 +74,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 	case at.Revision > now.Header.Revision:
 		return nil, fmt.Errorf("revision %d is in the future: the cluster is at %d", at.Revision, now.Header.Revision)
 	case at.Revision > v.Tip.Revision:
-		if err := a.AwaitTime(ctx, time.Now()); err != nil {
+		if err := reach.Present(ctx, a); err != nil {
 			return nil, err
 		}
 	}
@@ -83,17 +87,22 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 	if err := p.compare(ctx, prefix); err != nil {
 		return nil, err
 	}
-	if err := p.leaveOutExpired(ctx); err != nil {
-		return nil, err
-	}
 	var wanted []*entry.KeyValue
 	for _, c := range p.changes {
 		if c.past != nil {
 			wanted = append(wanted, c.past)
 		}
 	}
-	p.values, err = spool.Values(ctx, a, v.Manifest, wanted)
-	return p, err
+	if p.values, err = spool.Values(ctx, a, v.Manifest, wanted); err != nil {
+		return nil, err
+	}
+	if err = p.leaveOutTwins(ctx); err == nil {
+		err = p.leaveOutExpired(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
 }
 
 func (p *Plan) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
@@ -137,6 +146,9 @@ func (p *Plan) compare(ctx context.Context, prefix string) error {
 			}
 			if !alike(c.past, kv) {
 				p.changes = append(p.changes, c)
+			} else if c.past.Value.Large() && c.past.ModRevision != kv.ModRevision {
+				c.twin = new(sha256.Sum256(kv.Value))
+				p.changes = append(p.changes, c)
 			}
 			from = string(kv.Key) + "\x00"
 		}
@@ -146,6 +158,7 @@ func (p *Plan) compare(ctx context.Context, prefix string) error {
 	return nil
 }
 
+// alike goes by the checksum of a large value, which a client can choose.
 func alike(past *entry.KeyValue, now *mvccpb.KeyValue) bool {
 	switch {
 	case past == nil || past.Lease != now.Lease:
@@ -154,6 +167,33 @@ func alike(past *entry.KeyValue, now *mvccpb.KeyValue) bool {
 		return past.ValueID().Matches(now.Value)
 	}
 	return bytes.Equal(past.Value.Bytes(), now.Value)
+}
+
+// leaveOutTwins drops the changes whose large values are the same already.
+func (p *Plan) leaveOutTwins(ctx context.Context) error {
+	kept := p.changes[:0]
+	for _, c := range p.changes {
+		if c.twin != nil {
+			value, err := p.pastValue(ctx, c)
+			if err != nil {
+				return err
+			}
+			if sha256.Sum256(value) == *c.twin {
+				continue
+			}
+		}
+		kept = append(kept, c)
+	}
+	p.changes = kept
+	return nil
+}
+
+func (p *Plan) pastValue(ctx context.Context, c change) ([]byte, error) {
+	loaded := []*entry.KeyValue{c.past}
+	if err := p.values.Load(ctx, loaded, nil); err != nil {
+		return nil, err
+	}
+	return loaded[0].Value.Bytes(), nil
 }
 
 // leaveOutExpired sets aside the keys whose leases have ended. Without its lease, a dead holder's lock would be held for ever.

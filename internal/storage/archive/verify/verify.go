@@ -101,7 +101,7 @@ func (v *verifier) note(err error, sound *int) error {
 		*sound++
 	case isDamage:
 		v.blame(damage)
-	case errors.Is(err, archive.ErrGone):
+	case errors.Is(err, archive.ErrGone) && !errors.Is(err, archive.ErrNoHead):
 		v.report.Gone++
 	default:
 		return err

@@ -1,0 +1,98 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	. "github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
+)
+
+func atHome(context.Context, *head.Head) error { return nil }
+
+func TestAMissingHeadIsNeitherAnEmptyStateNorADeletion(t *testing.T) {
+	l := Busy(t)
+	stored := l.Contents(objname.Head)
+	l.Replace(objname.Head, nil)
+	for _, at := range []RestorePoint{{}, {Revision: 1}} {
+		if state, _, err := l.Reader().ConfirmedAt(l.Ctx, at); err == nil {
+			t.Errorf("%+v gave %d keys", at, state.Keys())
+		}
+		if state, _, err := l.Reader().RestoreAt(l.Ctx, at); err == nil {
+			t.Errorf("%+v gave %d keys", at, state.Keys())
+		}
+	}
+	if err := New(memory.New(time.Now), Options{}).AwaitTime(l.Ctx, l.Now, atHome); err == nil {
+		t.Error("an empty bucket has every write")
+	}
+
+	l.Replace(objname.Head, stored)
+	l.Replace(objname.Meta(l.Latest.Snapshots[0]), nil)
+	l.Bucket.Intercept(func(_, name string) error {
+		if name == objname.Meta(l.Latest.Snapshots[0]) {
+			return errors.Join(l.Bucket.Bucket.Delete(l.Ctx, objname.Head), bucket.ErrNotFound)
+		}
+		return nil
+	})
+	if report, err := verify.Archive(l.Ctx, l.Reader()); err == nil && len(report.Damaged) == 0 {
+		t.Errorf("verify passed, and took %d objects for deleted", report.Gone)
+	}
+}
+
+func TestThePresentIsProvedWhateverTheLeadersClockSays(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
+		for _, alive := range []bool{false, true} {
+			l := NewLeader(t, Small, Policy{})
+			l.Run(2, 3)
+			l.Latest.Voters = head.Voters{{Name: "a"}}
+			renew := func() {
+				l.Now = l.Now.Add(time.Second)
+				l.Latest.Counter++
+				l.Latest.Flushed, l.Latest.Written = l.Now.UnixMilli()-1, l.Now.UnixMilli()
+				l.PutHead()
+			}
+			renew()
+			o, renewals := l.Reader().Options(), 0
+			o.Now = func() time.Time { return l.Now.Add(-skew) }
+			o.Sleep = func(context.Context, time.Duration) error {
+				if alive {
+					renewals++
+					renew()
+				}
+				return nil
+			}
+			// The first renewal may have been on its way, so only a right clock can go by that.
+			err := New(l.Bucket, o).AwaitPresent(l.Ctx, atHome)
+			if alive && (err != nil || skew != 0 && renewals < 2) || !alive && !errors.Is(err, ErrNotRetained) {
+				t.Errorf("with a leader %v ahead, and alive: %t, it ended after %d renewals with %v", skew, alive, renewals, err)
+			}
+		}
+	}
+}
+
+func TestTheRevisionBeforeEtcdsCompactionIsNotRestored(t *testing.T) {
+	for revision, want := range map[int64]error{1: nil, 5: ErrNotRetained} {
+		a := New(memory.New(time.Now), Options{})
+		state := Must((&store.Seed{Revision: revision, Source: 77}).State())
+		Must(bootstrap.ImportHistory(t.Context(), a, head.Head{Cluster: 1, Lease: time.Second, Replicas: 1, Quorum: 1}, state, func(yield func(entry.Record) error) error {
+			_, record := state.Apply(entry.Next(state.Position(), 1, state.Stamp(), entry.Body{JumpTo: revision + 1}))
+			return yield(record)
+		}))
+		if _, _, err := a.ConfirmedAt(t.Context(), RestorePoint{Revision: revision}); !errors.Is(err, want) {
+			t.Errorf("revision %d gave %v", revision, err)
+		}
+		if _, _, err := a.ConfirmedAt(t.Context(), RestorePoint{Revision: revision + 1}); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
+)
+
+// This file decides what a Copier may say of how far the backup reaches.
+
+// claimTip reports whether the backup can restore h's tip. If so it notes that, and only then lets it be known.
+func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
+	c.mu.Lock()
+	if h.Tip.Index == 0 {
+		c.catalog.addBase(origin)
+	}
+	reached := c.catalog.tip() >= h.Tip.Index
+	last, claimed := c.catalog.lastClaim()
+	next := claim{through: h.Tip.Index, from: last.through, revision: h.Tip.Revision}
+	joined := claimed && c.catalog.reach(last.through) >= h.Tip.Index
+	if reached && !joined {
+		next.from = min(c.catalog.bases[len(c.catalog.bases)-1].At.Index, next.through)
+	}
+	c.mu.Unlock()
+	if !reached {
+		return false, nil
+	}
+	news := !claimed || last.through < next.through
+	if news {
+		if err := c.backup.put(ctx, next.name(), nil); err != nil {
+			return false, err
+		}
+	}
+	if claimed && !joined {
+		c.backup.opts.Logger.Info("the backup has a gap, since the source no longer had all that followed", "after_revision", last.revision)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.revision = h.Tip.Revision; news {
+		c.catalog.claims = append(c.catalog.claims, next)
+	}
+	return true, nil
+}
+
+// noteTime records for how late a time h speaks. It was read no earlier than asked, and the backup has its tip.
+func (c *Copier) noteTime(ctx context.Context, h *head.Head, asked time.Time) error {
+	vouched := h.Flushed
+	if n := len(h.Chunks); n > 0 {
+		vouched = max(vouched, h.Chunks[n-1].Wall)
+	}
+	// A clock that is ahead must not make a head that stands still look new.
+	if vouched = max(vouched, h.Index.Wall); vouched != c.vouched {
+		c.vouched = vouched
+		c.setCurrent(time.UnixMilli(min(vouched, asked.UnixMilli())))
+	}
+	if len(h.Voters) > 0 || c.lagSeconds() <= h.Lease.Seconds() {
+		return nil
+	}
+	// No leader renews the head, so the cluster has either stopped, or gone on elsewhere.
+	err := c.source.CheckSource(ctx, h.Mark())
+	if err == nil {
+		err = reach.CheckHome(ctx, c.source, h)
+	}
+	if err == nil {
+		c.setCurrent(asked)
+	}
+	return err
+}
+
+func (c *Copier) setCurrent(then time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if then.After(c.current) {
+		c.current = then
+	}
+}
+
+// forgetLost strikes out what has gone from the backup since it was copied, so that it is copied again if the source still has it.
+func (c *Copier) forgetLost(ctx context.Context) error {
+	c.mu.Lock()
+	known := catalog{bases: slices.Clone(c.catalog.bases), chunks: slices.Clone(c.catalog.chunks)}
+	c.mu.Unlock()
+	found, err := c.backup.survey(ctx)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var lost []string
+	c.catalog.chunks = slices.DeleteFunc(c.catalog.chunks, func(l archive.Listed) bool {
+		_, was := known.findChunk(l.Name)
+		_, is := found.findChunk(l.Name)
+		if was && !is && l.Last > found.expired {
+			lost = append(lost, dataPrefix+l.Name)
+		}
+		return was && !is
+	})
+	c.catalog.bases = slices.DeleteFunc(c.catalog.bases, func(b base) bool {
+		same := func(other base) bool { return other.At == b.At }
+		gone := b != origin && slices.ContainsFunc(known.bases, same) && !slices.ContainsFunc(found.bases, same)
+		if gone && b.At.Index >= found.expired {
+			lost = append(lost, finishedName(b.Snapshot))
+		}
+		return gone
+	})
+	if len(lost) == 0 {
+		return nil
+	}
+	c.lost = true
+	return fmt.Errorf("the backup has lost %d objects, such as %s. What the source still has is copied again: run `cairn verify` to see what is left", len(lost), lost[0])
+}
