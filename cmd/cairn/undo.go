@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -61,7 +62,7 @@ func undoCommand() *cobra.Command {
 				err = fmt.Errorf("--bucket holds cluster %x, but --endpoints lead to another", h.Cluster)
 			}
 		}()
-		config.DialTimeout = undo.CallTimeout
+		config.DialTimeout, config.MaxCallSendMsgSize = undo.CallTimeout, math.MaxInt32 // the nodes say what is too large
 		live, err := client.NewFor(h.Cluster, *config)
 		if err != nil {
 			return err

@@ -198,3 +198,27 @@ func TestUndoComparesLargeValuesAndNotTheirChecksums(t *testing.T) {
 		t.Errorf("the value begins %q, after: %s", now.Kvs[0].Value[:8], said)
 	}
 }
+
+func TestUndoTakesLargeValuesAndKeepsWithinALowLimitOnOperations(t *testing.T) {
+	s := startQuick(t, 1, "--max-request-bytes", "10MiB", "--max-txn-ops", "16")
+	c, err := clientv3.New(clientv3.Config{Endpoints: s.Endpoints(), MaxCallSendMsgSize: 10 << 20})
+	s.must(err)
+	defer c.Close()
+	const keys = 20
+	for i := range keys {
+		value := "v"
+		if i == 9 {
+			value = strings.Repeat(value, 3<<20)
+		}
+		_, err := c.Put(s.ctx, fmt.Sprint("/", i), value)
+		s.must(err)
+	}
+	deleted, err := c.Delete(s.ctx, "/", clientv3.WithPrefix())
+	s.must(err)
+	_, err = s.cairn("", "undo", "/", "--revision", fmt.Sprint(deleted.Header.Revision-1), "--yes", "--endpoints", s.Endpoints()[0])
+	s.must(err)
+	back, err := c.Get(s.ctx, "/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if s.must(err); back.Count != keys {
+		t.Errorf("%d keys are back", back.Count)
+	}
+}

@@ -5,9 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
+	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A transaction stays well within the default limits on a request, unless one value is larger.
@@ -16,41 +22,95 @@ const (
 	batchBytes = 256 << 10
 )
 
-// refusals are the errors for which one key may be to blame, with what is said of it.
-var refusals = map[error]string{
-	rpctypes.ErrLeaseNotFound:   "without its lease",
-	rpctypes.ErrRequestTooLarge: "too large, with its compare, for the nodes' --max-request-bytes",
+// refusal returns what is said of a key, if one may be to blame for err.
+func refusal(err error) string {
+	switch {
+	case errors.Is(err, rpctypes.ErrLeaseNotFound):
+		return "without its lease"
+	case errors.Is(err, rpctypes.ErrTooManyOps):
+		return "too many operations, with its compare, for the nodes' --max-txn-ops"
+	// A request that is far too large is refused by gRPC, before etcd's API sees it.
+	case errors.Is(err, rpctypes.ErrRequestTooLarge), status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than max"):
+		return "too large, with its compare, for the nodes' --max-request-bytes"
+	}
+	return ""
 }
 
 // Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
 func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
-	written := 0
+	now, err := p.get(ctx, p.prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err == nil {
+		err = p.deleted.catchUp(ctx, now.Header.Revision)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	a := applier{Plan: p, out: out}
 	for left, keys := p.changes, batchKeys; len(left) > 0; {
 		batch := left[:min(keys, nextBatch(left))]
+		// A batch ends before a key that is known to have been made and deleted.
+		if i := slices.IndexFunc(batch, func(c change) bool { return p.deleted.before(c, math.MaxInt64) }); i == 0 {
+			a.leave("changed meanwhile", batch[0])
+			left = left[1:]
+			continue
+		} else if i > 0 {
+			batch = batch[:i]
+		}
 		response, err := p.write(ctx, batch)
-		known, _ := errors.AsType[rpctypes.EtcdError](err)
-		switch why, refused := refusals[known]; {
-		case refused && len(batch) > 1:
+		switch why := refusal(err); {
+		case why != "" && len(batch) > 1:
 			keys = len(batch) / 2
 			continue
-		case refused:
-			fmt.Fprintf(out, "%s, and left alone: %q\n", why, batch[0].key)
-		case err != nil:
-			return fmt.Errorf("stopped at %q, with at least %d keys put back: %w. To go on, run it again with --revision %d", batch[0].key, written, err, p.past.Revision())
-		default:
-			for i, r := range response.Responses {
-				if !r.GetResponseTxn().GetSucceeded() {
-					fmt.Fprintf(out, "changed meanwhile, and left alone: %q\n", batch[i].key)
-				} else if written++; written == 1 {
-					fmt.Fprintf(out, "To take this back, undo to --revision %d.\n", response.Header.Revision-1)
-				}
-			}
+		case why != "":
+			a.leave(why, batch[0])
+			err = nil
+		case err == nil:
+			err = a.settle(ctx, batch, response)
+		}
+		if err != nil {
+			return fmt.Errorf("stopped at %q, with at least %d keys put back: %w. To go on, run it again with --revision %d", batch[0].key, a.written, err, p.past.Revision())
 		}
 		left, keys = left[len(batch):], min(2*keys, batchKeys)
 	}
-	fmt.Fprintf(out, "Put back %d keys.\n", written)
-	if skipped := len(p.changes) - written; skipped > 0 {
+	fmt.Fprintf(out, "Put back %d keys.\n", a.written)
+	if skipped := len(p.changes) - a.written; skipped > 0 {
 		return fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
+	}
+	return nil
+}
+
+// An applier counts and names what becomes of a plan's changes.
+type applier struct {
+	*Plan
+	out     io.Writer
+	written int
+}
+
+func (a *applier) leave(why string, c change) {
+	fmt.Fprintf(a.out, "%s, and left alone: %q\n", why, c.key)
+}
+
+// settle goes through the outcome of a batch. It deletes again a key that was made and deleted while the batch was on its way.
+func (a *applier) settle(ctx context.Context, batch []change, response *clientv3.TxnResponse) error {
+	revision := response.Header.Revision
+	if a.written == 0 && slices.ContainsFunc(response.Responses, func(r *pb.ResponseOp) bool { return r.GetResponseTxn().GetSucceeded() }) {
+		fmt.Fprintf(a.out, "To take this back, undo to --revision %d.\n", revision-1)
+	}
+	if err := a.deleted.catchUp(ctx, revision); err != nil {
+		return err
+	}
+	for i, c := range batch {
+		switch {
+		case !response.Responses[i].GetResponseTxn().GetSucceeded():
+			a.leave("changed meanwhile", c)
+		case a.deleted.before(c, revision):
+			if _, err := a.write(ctx, []change{{key: c.key, seen: revision}}); err != nil {
+				return fmt.Errorf("%q was put back though it had just been made and deleted, and is still there: %w", c.key, err)
+			}
+			fmt.Fprintf(a.out, "changed just as it was put back, and deleted again: %q\n", c.key)
+		default:
+			a.written++
+		}
 	}
 	return nil
 }

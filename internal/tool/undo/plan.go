@@ -36,6 +36,8 @@ type change struct {
 	key  []byte
 	past *entry.KeyValue // nil if the key did not exist
 	seen int64           // its ModRevision when the plan was made, or 0 if it did not exist
+	// missingAt is the revision at which it did not exist, if so.
+	missingAt int64
 	// twin is the hash of a large value that it has now, if only reading the past one can tell the two apart.
 	twin *[sha256.Size]byte
 }
@@ -53,8 +55,10 @@ func (c change) verb() string {
 // A Plan is what an undo will do. Close it.
 type Plan struct {
 	live    *clientv3.Client
+	prefix  string
 	past    *store.State
 	values  *spool.File
+	deleted *deletions
 	changes []change // in the order of their keys
 	expired []change // are left out, since their key leases have ended
 }
@@ -66,7 +70,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{live: live}
+	p := &Plan{live: live, prefix: prefix}
 	now, err := p.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	switch {
 	case err != nil:
@@ -93,7 +97,9 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 			wanted = append(wanted, c.past)
 		}
 	}
+	p.deleted = watchDeletions(ctx, live, prefix, p.changes)
 	if p.values, err = spool.Values(ctx, a, v.Manifest, wanted); err != nil {
+		p.deleted.stop()
 		return nil, err
 	}
 	if err = p.leaveOutTwins(ctx); err == nil {
@@ -125,9 +131,10 @@ func (p *Plan) compare(ctx context.Context, prefix string) error {
 		}
 		return within
 	})
+	var revision int64 // of the last page
 	createBefore := func(key []byte) {
 		for ; len(past) > 0 && (key == nil || bytes.Compare(past[0].Key, key) < 0); past = past[1:] {
-			p.changes = append(p.changes, change{key: past[0].Key, past: past[0]})
+			p.changes = append(p.changes, change{key: past[0].Key, past: past[0], missingAt: revision})
 		}
 	}
 	for from, limit, more := max(prefix, "\x00"), int64(pageKeys), true; more; {
@@ -138,6 +145,7 @@ func (p *Plan) compare(ctx context.Context, prefix string) error {
 		} else if err != nil {
 			return err
 		}
+		revision = page.Header.Revision
 		for _, kv := range page.Kvs {
 			createBefore(kv.Key)
 			c := change{key: kv.Key, seen: kv.ModRevision}
@@ -238,5 +246,8 @@ func (p *Plan) Show(out io.Writer) error {
 	return w.Flush()
 }
 
-// Close frees the values.
-func (p *Plan) Close() error { return p.values.Close() }
+// Close ends the watch, and frees the values.
+func (p *Plan) Close() error {
+	p.deleted.stop()
+	return p.values.Close()
+}
