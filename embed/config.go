@@ -117,6 +117,9 @@ func (c *Config) nodeConfig() (node.Config, error) {
 	p.Periods.DeleteGrace = *cmp.Or(c.DeleteGrace, &p.Periods.DeleteGrace)
 	p.Periods.OutageLease = *cmp.Or(c.OutageLease, &p.Periods.OutageLease)
 
-	n.FillDefaults(node.Given{Name: c.Name != "", Replicas: c.Replicas != 0, FlushInterval: c.FlushInterval != 0})
+	n.FillDefaults(node.Given{
+		Name: c.Name != "", Replicas: c.Replicas != 0, FlushInterval: c.FlushInterval != 0,
+		Retention: c.Retention != nil, RestorePeriod: c.RestorePeriod != nil, DeleteGrace: c.DeleteGrace != nil,
+	})
 	return n, nil
 }

@@ -76,7 +76,10 @@ func completeConfig(cfg *node.Config, flags *pflag.FlagSet) error {
 	}
 	// Any setting may have a slip, or come with a forgotten one, and so lead to an empty directory.
 	cfg.InitIfEmpty = cfg.InitIfEmpty || flags.NFlag() == 0
-	cfg.FillDefaults(node.Given{Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval")})
+	cfg.FillDefaults(node.Given{
+		Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval"),
+		Retention: given("retention"), RestorePeriod: given("restore-period"), DeleteGrace: given("delete-grace"),
+	})
 	return nil
 }
 

@@ -26,11 +26,11 @@ const (
 )
 
 // Given says which fields of a Config the operator has set.
-type Given struct{ Name, Replicas, FlushInterval bool }
+type Given struct{ Name, Replicas, FlushInterval, Retention, RestorePeriod, DeleteGrace bool }
 
 // FillDefaults sets the defaults that depend on whether the node is a single one.
 func (c *Config) FillDefaults(given Given) {
-	if !given.Name {
+	if c.given = given; !given.Name {
 		if c.Name = FirstRunName; c.Bucket != "" {
 			c.Name, _ = os.Hostname() // if there is none, the empty name is refused
 		}

@@ -15,6 +15,25 @@ const (
 	undecidedWarningDelay = 10 * time.Second
 )
 
+// keepLongerPeriods has a flag that was left out ask for the cluster's value, if that is longer than the default.
+// So only a flag that is given can shorten the history.
+func (c *Config) keepLongerPeriods(keep head.Keep) {
+	if !keep.Decided {
+		return
+	}
+	asked := &c.Protocol.Periods
+	longest := asked.Longest(keep.Periods)
+	if !c.given.Retention {
+		asked.Retention = longest.Retention
+	}
+	if !c.given.RestorePeriod {
+		asked.RestorePeriod = longest.RestorePeriod
+	}
+	if !c.given.DeleteGrace {
+		asked.DeleteGrace = longest.DeleteGrace
+	}
+}
+
 // logSettings logs, until ctx ends, while this node's flags are not the ones in force.
 func (m *member) logSettings(ctx context.Context) {
 	var (

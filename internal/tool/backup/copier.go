@@ -135,6 +135,11 @@ func (c *Copier) readHead(ctx context.Context) (*head.Head, error) {
 		}
 		c.cursor = 0 // a recovery may name other chunks for the same entries
 	}
+	if h.Keep.Decided && h.Keep != c.head.Keep {
+		if err := c.backup.notePeriods(ctx, h.Keep.Periods); err != nil {
+			return nil, err
+		}
+	}
 	c.highest = h.Tip
 	c.mu.Lock()
 	defer c.mu.Unlock()

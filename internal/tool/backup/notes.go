@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // A note is an empty object, whose name is one of these and then some numbers. So it can be lost, but not damaged.
@@ -22,11 +23,13 @@ const (
 	expiredPrefix = "expired/"
 	// sourcePrefix has a serial number, and the identity that the source had from then on, or 0.
 	sourcePrefix = "source/"
+	// periodsPrefix has a serial number, and the four periods that the source had from then on.
+	periodsPrefix = "periods/"
 )
 
 type note struct {
 	name     string
-	numbers  [3]uint64
+	numbers  [5]uint64
 	modified time.Time
 }
 
@@ -59,7 +62,7 @@ func (b *Backup) notes(ctx context.Context, prefix string) (all []note, _ error)
 }
 
 // lastNote returns the numbers of the last note under a prefix, or zeros.
-func (b *Backup) lastNote(ctx context.Context, prefix string) (numbers [3]uint64, _ error) {
+func (b *Backup) lastNote(ctx context.Context, prefix string) (numbers [5]uint64, _ error) {
 	all, err := b.notes(ctx, prefix)
 	if len(all) > 0 {
 		numbers = all[len(all)-1].numbers
@@ -70,6 +73,22 @@ func (b *Backup) lastNote(ctx context.Context, prefix string) (numbers [3]uint64
 func (b *Backup) expired(ctx context.Context) (entry.Index, error) {
 	numbers, err := b.lastNote(ctx, expiredPrefix)
 	return entry.Index(numbers[0]), err
+}
+
+// keep returns the source's periods as last noted, and the serial number of that note.
+func (b *Backup) keep(ctx context.Context) (head.Keep, uint64, error) {
+	n, err := b.lastNote(ctx, periodsPrefix)
+	periods := head.Periods{Retention: time.Duration(n[1]), RestorePeriod: time.Duration(n[2]), DeleteGrace: time.Duration(n[3]), OutageLease: time.Duration(n[4])}
+	return head.Keep{Periods: periods, Decided: n[0] != 0}, n[0], err
+}
+
+// notePeriods records the source's, if they have changed, so that a restored cluster keeps as much.
+func (b *Backup) notePeriods(ctx context.Context, p head.Periods) error {
+	noted, serial, err := b.keep(ctx)
+	if err != nil || noted.Decided && noted.Periods == p {
+		return err
+	}
+	return b.note(ctx, periodsPrefix, serial+1, uint64(p.Retention), uint64(p.RestorePeriod), uint64(p.DeleteGrace), uint64(p.OutageLease))
 }
 
 // A claim says that every entry of a range could be restored. A copier notes one before it reports the

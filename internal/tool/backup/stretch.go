@@ -106,10 +106,11 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 		archive.ErrNotRetained, why, s.Tip.Revision, s.Written().UTC().Format(time.RFC3339)))...)
 }
 
-// A reading is a catalog without what has expired, and the first revision that a restore from it may use.
+// A reading is a catalog without what has expired, and what a restore takes over from the source.
 type reading struct {
 	catalog
-	unused int64
+	unused int64 // the first revision that it may use
+	keep   head.Keep
 }
 
 func (b *Backup) surveyToRead(ctx context.Context) (r reading, err error) {
@@ -128,6 +129,9 @@ func (b *Backup) surveyToRead(ctx context.Context) (r reading, err error) {
 			through = max(through, l.Last)
 		}
 		r.claims = []claim{{through: through, from: r.tip()}}
+	}
+	if r.keep, _, err = b.keep(ctx); err != nil {
+		return r, err
 	}
 	given, err := b.lastNote(ctx, givenPrefix)
 	claimed, _ := r.lastClaim()
@@ -208,7 +212,7 @@ func (b *Backup) stretches(ctx context.Context, c *reading) (all []Stretch, dama
 	}
 	for _, m := range manifests {
 		if m, ok := unexpired(m, c.expired); ok {
-			all = append(all, b.newStretch(m, c.unused))
+			all = append(all, b.newStretch(m, c.unused, c.keep))
 		}
 	}
 	switch claimed, _ := c.lastClaim(); {
@@ -234,7 +238,7 @@ func unexpired(m head.Manifest, expired entry.Index) (head.Manifest, bool) {
 }
 
 // newStretch makes up a head that drops what expires, as a cluster's does. By that a reader tells deletion from loss.
-func (b *Backup) newStretch(m head.Manifest, unused int64) Stretch {
+func (b *Backup) newStretch(m head.Manifest, unused int64, keep head.Keep) Stretch {
 	ledger := head.Ledger{Family: b.Cluster, Next: unused}
 	made := map[string]func(context.Context) ([]byte, error){
 		objname.Ledger: func(context.Context) ([]byte, error) { return ledger.Encode(), nil },
@@ -247,7 +251,7 @@ func (b *Backup) newStretch(m head.Manifest, unused int64) Stretch {
 			if !ok {
 				return nil, ErrExpired
 			}
-			h := head.Head{Cluster: b.Cluster, Counter: 1, Epoch: m.Tip.Epoch, Lease: b.Lease, Released: true, Manifest: left}
+			h := head.Head{Cluster: b.Cluster, Counter: 1, Epoch: m.Tip.Epoch, Lease: b.Lease, Released: true, Keep: keep, Manifest: left}
 			h.SetReplicas(b.Replicas)
 			h.Encryption = b.opts.Keys.Needed()
 			return h.Encode(), nil

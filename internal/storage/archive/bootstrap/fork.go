@@ -59,6 +59,7 @@ func Fork(ctx context.Context, a *archive.Archive, to *archive.Archive, at archi
 	}
 	defer values.Close()
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
+	h.Keep = head.Keep{Periods: source.Keep.Periods, Decided: source.Keep.Decided} // no node of the new cluster has asked for them yet
 	h, err = found(ctx, to, h, state, values.Load, func() (entry.Body, error) { return revisions.JumpForFork(ctx, a, to, source.Tip.Revision) })
 	return state, h, err
 }
@@ -70,7 +71,7 @@ func Import(ctx context.Context, a *archive.Archive, h head.Head, state *store.S
 }
 
 // Found makes a cluster in an empty archive: its history is state, followed by
-// one entry with that body. Of h it takes Cluster, Lease, Replicas and Quorum.
+// one entry with that body. Of h it takes Cluster, Lease, Replicas, Quorum and Keep.
 // The head that it writes is released and has no voters, so any node may take it
 // at once. The state must have its large values loaded, as a Seed's has.
 func Found(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
@@ -99,7 +100,7 @@ func found(ctx context.Context, a *archive.Archive, h head.Head, state *store.St
 func putBase(ctx context.Context, a *archive.Archive, h head.Head, state *store.State, load archive.Loader) (head.Head, error) {
 	at, now := state.Position(), a.Options().Now().UnixMilli()
 	h = head.Head{
-		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
+		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum, Keep: h.Keep,
 		Counter: 1, Epoch: at.Epoch + 1, Released: true, Written: now,
 		Manifest: head.Manifest{Tip: at},
 	}
