@@ -117,7 +117,12 @@ func TestAFollowingCopierReplacesWhatTheBackupHasLost(t *testing.T) {
 	if err := errors.Join(c.Once(t.Context()), c.forgetLost(t.Context())); err != nil {
 		t.Fatal(err)
 	}
-	w.remove(w.target, finishedName(s), dataPrefix+objname.Chunk(w.head.Chunks[3]))
+	w.write(1)
+	newest := w.snapshot()
+	if err := c.Once(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	w.remove(w.target, finishedName(newest), dataPrefix+objname.Chunk(w.head.Chunks[3]))
 	if err := c.forgetLost(t.Context()); err == nil {
 		t.Error("it did not complain")
 	}
