@@ -74,7 +74,7 @@ func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucke
 
 // resume learns what earlier processes have copied.
 func (c *Copier) resume(ctx context.Context) (err error) {
-	if c.catalog, err = c.backup.survey(ctx); err != nil {
+	if c.catalog, err = c.backup.surveyToCopy(ctx); err != nil {
 		return err
 	}
 	parted, err := c.backup.lastNote(ctx, partedPrefix)

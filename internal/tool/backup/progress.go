@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 )
 
@@ -80,12 +81,29 @@ func (c *Copier) setCurrent(then time.Time) {
 	}
 }
 
+// surveyToCopy is survey without the snapshots that have lost an object, so that nothing is claimed on the strength of one.
+func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
+	c, err := b.survey(ctx)
+	if err != nil {
+		return c, err
+	}
+	listed, err := b.data.ListSnapshots(ctx, b.Cluster)
+	present := map[string]bool{}
+	for _, l := range listed {
+		present[l.Name] = true
+	}
+	c.bases = slices.DeleteFunc(c.bases, func(s base) bool {
+		return s != origin && slices.ContainsFunc(objname.SnapshotObjects(s.Snapshot), func(name string) bool { return !present[name] })
+	})
+	return c, err
+}
+
 // forgetLost strikes out what has gone from the backup since it was copied, so that it is copied again if the source still has it.
 func (c *Copier) forgetLost(ctx context.Context) error {
 	c.mu.Lock()
 	known := catalog{bases: slices.Clone(c.catalog.bases), chunks: slices.Clone(c.catalog.chunks)}
 	c.mu.Unlock()
-	found, err := c.backup.survey(ctx)
+	found, err := c.backup.surveyToCopy(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,7 +122,7 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 		same := func(other base) bool { return other.At == b.At }
 		gone := b != origin && slices.ContainsFunc(known.bases, same) && !slices.ContainsFunc(found.bases, same)
 		if gone && b.At.Index >= found.expired {
-			lost = append(lost, finishedName(b.Snapshot))
+			lost = append(lost, "one of the snapshot "+finishedName(b.Snapshot))
 		}
 		return gone
 	})

@@ -132,6 +132,19 @@ func TestAFollowingCopierReplacesWhatTheBackupHasLost(t *testing.T) {
 	w.wantRevisions(s.At.Revision, w.state().Revision(), true)
 }
 
+func TestARunReportsNothingThatRestsOnALostObject(t *testing.T) {
+	w := newWorld(t)
+	w.write(4)
+	w.snapshot()
+	w.write(2)
+	w.backUp()
+	for _, name := range append(w.names(dataPrefix), w.names(finishedPrefix)...) {
+		w.remove(w.target, name)
+		w.write(1)
+		w.backUp()
+	}
+}
+
 func TestADamagedObjectInTheWayIsNotCountedAsCopied(t *testing.T) {
 	for _, part := range []string{"", "meta", "000000"} {
 		w := newWorld(t)
