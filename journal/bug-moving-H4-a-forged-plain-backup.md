@@ -10,4 +10,4 @@
 
 **Cost.** Turning encryption on takes that flag.
 
-**Test.** The case "restore from a cluster that is not encrypted" in `test/recovery/encryption_test.go`.
+**Test.** `TestEveryToolWorksOnAnEncryptedClusterAndWhatItMakesIsEncrypted` in `test/recovery`.
