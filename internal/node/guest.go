@@ -157,7 +157,10 @@ func (m *member) startAsGuest(lent *loan.Loan) {
 	m.history.AvoidBucket(true)
 	m.inbox = append(m.inbox, func() {
 		for _, a := range m.peers.Known {
-			(*env)(m).AddPeer(head.Node{Member: a.Identity.Member, PeerAddress: a.Identity.Address, ClientURL: a.Identity.ClientURL})
+			if _, met := m.roster.others[a.Identity.Name]; !met {
+				m.roster.others[a.Identity.Name] = a.Identity
+			}
+			m.transport.Meet(a.Identity.Name, a.Identity.Address)
 		}
 		m.requests = append(m.requests, m.awaitAdmission)
 	})

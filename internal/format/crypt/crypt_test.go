@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unicode/utf16"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -128,5 +130,54 @@ func FuzzAStreamGivesAPrefixOfWhatWasWrittenOrAnError(f *testing.F) {
 		if !strings.HasPrefix("first second", string(plain)) || bytes.Equal(data, file.Bytes()) && (err != nil || string(plain) != "first second") {
 			t.Fatalf("got %q, %v", plain, err)
 		}
+	})
+}
+
+func TestNoHeadBringsBackAKeyThatTheOperatorHasDoneWith(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, old, next, withdrawn := crypttest.File(t, "old"), id(t, "old"), id(t, "next"), id(t, "withdrawn")
+		r, _ := crypt.Load(path)
+		var counter uint64
+		follow := func(want error, named ...crypt.ID) {
+			t.Helper()
+			counter++
+			before, err := r.Current(), r.Follow(&head.Head{Cluster: 7, Counter: counter, Manifest: head.Manifest{Encryption: named}})
+			if !errors.Is(err, want) || err == nil && r.Current() != named[0] || err != nil && r.Current() != before {
+				t.Fatalf("a head with %v gave %v, and key %v", named, err, r.Current())
+			}
+		}
+		edit := func(names ...string) {
+			crypttest.Write(t, path, names...)
+			_ = r.Reload()
+		}
+		follow(nil, old)
+		edit("withdrawn", "old")
+		edit("old")
+		time.Sleep(time.Hour)
+		edit("old")
+		follow(crypt.ErrWrongKey, withdrawn, old)
+
+		edit("next", "old")
+		edit("old") // too late, since the leader has asked
+		follow(nil, next, old)
+		time.Sleep(time.Hour)
+		edit("next", "old")
+		follow(crypt.ErrWrongKey, old, next)
+		follow(nil, next)
+		follow(crypt.ErrWrongKey, old)
+
+		edit("next")
+		follow(crypt.ErrWrongKey, old)
+		follow(crypt.ErrWrongKey, next, old)
+		thief := crypttest.Ring(t, "old")
+		if _, err := r.Decrypt(encrypt(thief, "forged", ""), nil); err == nil || r.Proven(nil, thief.Prove(nil)) || r.Trusts(thief.Sign(head.Node{})) {
+			t.Error("the old key still forges data, a peer or a record")
+		}
+		if err := r.Follow(&head.Head{Cluster: 7, Counter: 1, Manifest: head.Manifest{Encryption: []crypt.ID{old}}}); err != nil || r.Current() != next {
+			t.Errorf("a head that was put back gave %v, and key %v", err, r.Current())
+		}
+
+		edit("old", "next")
+		follow(nil, old, next)
 	})
 }

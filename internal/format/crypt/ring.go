@@ -1,15 +1,14 @@
 package crypt
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -35,15 +34,24 @@ const (
 func (m Mismatch) Error() string { return string(m) }
 func (m Mismatch) Unwrap() error { return codec.ErrUnknownVersion }
 
-// A Ring is a file's keys, as one cluster uses them. The cluster's head says which of them
-// encrypts, so the file's order cannot make a node write what another cannot read. It is safe for concurrent use.
+// offerGrace is how long a key that was never used outlasts the file's first line. The leader may have just been told of it.
+const offerGrace = time.Minute
+
+// A Ring is a file's keys, as one cluster uses them. The cluster's head says which of them encrypts, so the file's order
+// cannot make a node write what another cannot read. But a head is not authenticated, so it
+// can bring back no key that the operator has done with. A Ring is safe for concurrent use.
 type Ring struct {
 	path string
 
 	mu sync.Mutex // guards the rest
-	// known has every key that the file has had, so that a bad edit does not stop a running node.
+	// known has the keys that are in the file, needed or offered. So a bad edit does not stop a running node.
 	known  map[ID]*Key
 	inFile []ID
+	// offered was first in the file at offeredAt, while another encrypted. It is zero again once it is taken up.
+	offered   ID
+	offeredAt time.Time
+	// replaced are those that have given way to another. Only an offer lets one encrypt again.
+	replaced []ID
 	// needed are those of the newest head, which had that counter. The first encrypts.
 	needed           []ID
 	cluster, counter uint64
@@ -83,11 +91,28 @@ func (r *Ring) read() error {
 	for _, k := range keys {
 		r.known[k.id] = k
 	}
+	if len(r.needed) > 0 && r.inFile[0] != r.needed[0] {
+		r.offered, r.offeredAt = r.inFile[0], time.Now()
+	}
+	r.forgetDropped()
 	return nil
+}
+
+// forgetDropped's caller holds mu.
+func (r *Ring) forgetDropped() {
+	if time.Since(r.offeredAt) > offerGrace {
+		r.offered = ID{}
+	}
+	maps.DeleteFunc(r.known, func(id ID, _ *Key) bool {
+		return id != r.offered && !slices.Contains(r.inFile, id) && !slices.Contains(r.needed, id)
+	})
 }
 
 // Reload reads the file again, and returns an error unless a node could start with it.
 func (r *Ring) Reload() error {
+	if r == nil {
+		return nil
+	}
 	if info, err := os.Stat(r.path); err != nil || info.Mode().IsRegular() { // a pipe can be read only once
 		if err := r.read(); err != nil {
 			return err
@@ -150,34 +175,52 @@ func (r *Ring) find(id ID) (*Key, error) {
 	return look()
 }
 
-// Follow returns a Mismatch unless r has h's keys. Their first then encrypts, unless a later head has been seen.
+// Follow returns a Mismatch unless r can go by h's keys. Their first then encrypts.
 func (r *Ring) Follow(h *head.Head) error {
-	if r != nil && r.isOfAnother(h.Cluster) {
-		return nil // that the head was replaced is the graver news, and its reader's to tell
-	}
-	for _, id := range h.Encryption {
-		if _, err := r.find(id); err != nil {
-			return err
-		}
-	}
 	switch {
-	case r == nil:
+	case r == nil && len(h.Encryption) > 0:
+		return ErrNoKey
+	case r == nil || r.follow(h) == nil:
 		return nil
+	}
+	_ = r.Reload() // the key that is lacking says more
+	return r.follow(h)
+}
+
+func (r *Ring) follow(h *head.Head) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.cluster != 0 && r.cluster != h.Cluster || h.Counter < r.counter:
+		return nil // an answer was slow, or the head was replaced or put back, which is its reader's to tell
 	case len(h.Encryption) == 0:
 		return ErrNotEncrypted
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if h.Counter >= r.counter {
-		r.needed, r.cluster, r.counter = h.Encryption, h.Cluster, h.Counter
+	for _, id := range h.Encryption {
+		if r.known[id] == nil {
+			return r.lacks(id)
+		}
 	}
+	first := h.Encryption[0]
+	if first != r.offered && slices.Contains(r.replaced, first) {
+		return fmt.Errorf("%w: the head goes back to the key whose id is %v, which is not first in --encryption-key-file %s", ErrWrongKey, first, r.path)
+	}
+	if first == r.offered {
+		r.offered = ID{}
+	}
+	others := h.Encryption
+	if r.cluster != 0 {
+		others = slices.Concat(r.replaced, r.needed, others)
+	}
+	r.replaced = nil
+	for _, id := range others {
+		if id != first && !slices.Contains(r.replaced, id) {
+			r.replaced = append(r.replaced, id)
+		}
+	}
+	r.needed, r.cluster, r.counter = h.Encryption, h.Cluster, h.Counter
+	r.forgetDropped()
 	return nil
-}
-
-func (r *Ring) isOfAnother(cluster uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.cluster != 0 && r.cluster != cluster
 }
 
 // Assume stands in for a head until there is one. Those of the file's keys that are among found count as needed, if any are.
@@ -281,31 +324,4 @@ func (r *Ring) Salt() entry.Salt {
 		return nil
 	}
 	return mathrand.Uint64
-}
-
-// Prove returns a code of challenge under each key that is needed or in the file, since the other side may have any of them.
-func (r *Ring) Prove(challenge []byte) (proof []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	ids := slices.Concat(r.needed, r.inFile)
-	for i, id := range ids {
-		if !slices.Contains(ids[:i], id) {
-			mac := hmac.New(sha256.New, r.known[id].Derive("peer"))
-			mac.Write(challenge)
-			proof = mac.Sum(proof)
-		}
-	}
-	return proof
-}
-
-// Proven reports whether proof is from a Ring that shares such a key with r.
-func (r *Ring) Proven(challenge, proof []byte) bool {
-	for own := range slices.Chunk(r.Prove(challenge), sha256.Size) {
-		for theirs := range slices.Chunk(proof, sha256.Size) {
-			if hmac.Equal(own, theirs) {
-				return true
-			}
-		}
-	}
-	return false
 }

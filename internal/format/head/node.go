@@ -17,6 +17,8 @@ type Node struct {
 	PeerAddress string `json:"peer_address"`
 	ClientURL   string `json:"client_url"`
 	HTTPAddress string `json:"http_address,omitempty"` // for `cairn status`
+	// Signature, in an encrypted cluster, shows that a holder of the key gave the first two addresses.
+	Signature string `json:"signature,omitempty"`
 	// PeerKey is the fingerprint of the key by which peers know this process.
 	PeerKey string `json:"peer_key"`
 	// Identity is the ID of the cluster's Identity, which shows that it has had one.

@@ -178,7 +178,7 @@ func (t *Transport) greet(ctx context.Context, conn *tls.Conn, name string) (ent
 	if w.refusal != "" {
 		return 0, fmt.Errorf("turned away: %s", w.refusal)
 	}
-	if err := t.readProof(conn, listener); err != nil {
+	if err := t.readProof(ctx, conn, listener); err != nil {
 		return 0, err
 	}
 	return w.incarnation, conn.SetDeadline(time.Time{})

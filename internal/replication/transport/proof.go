@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // Whoever can write to the bucket can publish a record, and would be sent every write. So in an encrypted cluster
@@ -11,7 +15,11 @@ import (
 // These keep one side's proof from serving as the other's.
 const dialler, listener = "EXPORTER-cairn-dialler", "EXPORTER-cairn-listener"
 
-const challengeBytes = 32
+const (
+	challengeBytes = 32
+	// proofInterval is how long a connection may outlast the last key that its two ends shared.
+	proofInterval = time.Second
+)
 
 var errUnproven = errors.New("the two nodes share no encryption key")
 
@@ -36,8 +44,8 @@ func (t *Transport) writeWithProof(conn *tls.Conn, message []byte, side string) 
 	return err
 }
 
-// readProof checks that of the other side.
-func (t *Transport) readProof(conn *tls.Conn, side string) error {
+// readProof checks that of the other side. Until ctx ends, it closes conn if that proof no longer holds.
+func (t *Transport) readProof(ctx context.Context, conn *tls.Conn, side string) error {
 	if t.config.Keys == nil {
 		return nil
 	}
@@ -46,8 +54,19 @@ func (t *Transport) readProof(conn *tls.Conn, side string) error {
 		return errors.Join(errUnproven, err)
 	}
 	c, err := challenge(conn, side)
-	if err == nil && !t.config.Keys.Proven(c, r.Take(r.Len())) {
+	if err != nil {
+		return err
+	}
+	proof := r.Take(r.Len())
+	if !t.config.Keys.Proven(c, proof) {
 		return errUnproven
 	}
-	return err
+	t.goroutines.Go(func() {
+		for wait.Sleep(ctx, proofInterval) == nil && t.config.Keys.Proven(c, proof) {
+		}
+		if ctx.Err() == nil {
+			conn.NetConn().Close()
+		}
+	})
+	return nil
 }

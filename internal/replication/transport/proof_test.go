@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 )
 
@@ -34,4 +35,21 @@ func TestARecordInTheBucketMakesNoPeerOfWhoeverLacksTheEncryptionKey(t *testing.
 	}
 	connect(a, b)
 	exchange(a, b)
+}
+
+func TestAPeerIsShutOutOnceTheOnlyKeyThatItHasIsDropped(t *testing.T) {
+	var d directory
+	path := crypttest.File(t, "new", "old")
+	keys := must(crypt.Load(path))
+	a := d.start(t, "a", func(c *Config) { c.Keys = keys })
+	thief := d.start(t, "thief", func(c *Config) { c.Keys = crypttest.Ring(t, "old") })
+	connect(a, thief)
+
+	crypttest.Write(t, path, "new")
+	must(0, keys.Reload())
+	a.await("down", "thief", false) // once for each of the two streams
+	a.await("down", "thief", false)
+	if dialOnce(t, thief, a) == nil {
+		t.Error("it was let in again")
+	}
 }

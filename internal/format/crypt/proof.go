@@ -1,0 +1,63 @@
+package crypt
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// These keep one kind of proof from serving as the other.
+const ofPeer, ofRecord = "peer", "record"
+
+// Prove returns a code of challenge under each key that is needed or in the file, since the other side may have any of them.
+func (r *Ring) Prove(challenge []byte) []byte { return r.codes(ofPeer, challenge) }
+
+// Proven reports whether proof is from a Ring that shares such a key with r.
+func (r *Ring) Proven(challenge, proof []byte) bool { return overlap(r.Prove(challenge), proof) }
+
+// Sign returns a node's record with the proof that its addresses are from a holder of the key.
+func (r *Ring) Sign(n head.Node) head.Node {
+	if r != nil {
+		n.Signature = base64.StdEncoding.EncodeToString(r.codes(ofRecord, addresses(n)))
+	}
+	return n
+}
+
+// Trusts reports whether a record's addresses may be given secrets. Without encryption the bucket is trusted.
+func (r *Ring) Trusts(n head.Node) bool {
+	signature, _ := base64.StdEncoding.DecodeString(n.Signature) // what is damaged does not match
+	return r == nil || overlap(r.codes(ofRecord, addresses(n)), signature)
+}
+
+func addresses(n head.Node) []byte {
+	return fmt.Appendf(nil, "%x %x %x %x", n.Seen.Cluster, n.Name, n.PeerAddress, n.ClientURL)
+}
+
+func (r *Ring) codes(purpose string, message []byte) (codes []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ids := slices.Concat(r.needed, r.inFile)
+	for i, id := range ids {
+		if !slices.Contains(ids[:i], id) {
+			mac := hmac.New(sha256.New, r.known[id].Derive(purpose))
+			mac.Write(message)
+			codes = mac.Sum(codes)
+		}
+	}
+	return codes
+}
+
+func overlap(own, theirs []byte) bool {
+	for a := range slices.Chunk(own, sha256.Size) {
+		for b := range slices.Chunk(theirs, sha256.Size) {
+			if hmac.Equal(a, b) {
+				return true
+			}
+		}
+	}
+	return false
+}
