@@ -368,3 +368,16 @@ func TestAHeadFromBeforeAChangeOfTheKeyIsCalledRolledBackAndCostsNoWrite(t *test
 	s.must(n.Start())
 	s.requireAllKept()
 }
+
+func TestTheEntriesThatNoClientAsksForHaveSaltsToo(t *testing.T) {
+	t.Parallel()
+	s := newEncryptedScene(t, crypttest.File(t, "a"), 1)
+	c := clustertest.Client(t, s.Endpoints()...)
+	lease, err := c.Grant(s.ctx, 2)
+	s.must(err)
+	put, err := c.Put(s.ctx, secretKey, "", clientv3.WithLease(lease.ID))
+	s.must(err)
+	_, err = s.AwaitHead(s.ctx, "the lease's end", func(h head.Head) bool { return h.Tip.Revision > put.Header.Revision })
+	s.must(err)
+	s.requireSalts(crypttest.Ring(t, "a"))
+}

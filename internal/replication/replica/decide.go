@@ -82,6 +82,11 @@ type arrival struct {
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.
 func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
 
+// Propose takes the place of the Machine's, whose entries have no salt.
+func (r *Replica) Propose(body entry.Body) {
+	r.ProposeEntry(r.Salt.Next(r.newest().Position(), r.Route().Epoch, r.stamp(), body))
+}
+
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
