@@ -2,6 +2,7 @@ package etcdsnap
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -11,8 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
-// Without its hash, a file is known to be whole only as far as it agrees with itself. bbolt checks too
-// little: past the file's end it reads zeros, and for a damaged header it silently takes the older of the two.
+// Without its hash, a file is known to be whole only as far as it agrees with itself.
 
 // pageHeaderBytes come before the content of each of bbolt's pages.
 const pageHeaderBytes = 16
@@ -42,6 +42,8 @@ func readHeader(f io.ReaderAt, size int64) (newer header, _ error) {
 		switch {
 		case sum.Sum64() != h.Checksum || offset == 0:
 			return h, fmt.Errorf("%w: one of the database's two headers is damaged", codec.ErrCorrupt)
+		case h.Magic != headerMagic || h.Version != headerVersion:
+			return h, errors.New("it is not etcd's database")
 		case uint64(size/offset) < h.Pages:
 			return h, fmt.Errorf("%w: it is cut short, at %d bytes of %d", codec.ErrCorrupt, size, h.Pages*uint64(offset))
 		case size%offset != 0:

@@ -1,11 +1,10 @@
 package etcdsnap
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
-
-	"go.etcd.io/bbolt"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -19,17 +18,17 @@ type History = func(yield func(entry.Record) error) error
 // It calls use with the oldest state that etcd keeps and all that came after, so no watcher that etcd could serve is lost.
 func ReadLive(ctx context.Context, snapshot io.Reader, source uint64, o ReadOptions, use func(*store.State, History) error) error {
 	r := newReader(o)
-	return r.viewStream(ctx, snapshot, func(tx *bbolt.Tx) error {
-		if err := r.readCompaction(tx.Bucket(metaBucket)); err != nil {
+	return r.viewStream(ctx, snapshot, func(d *database) error {
+		if err := r.readCompaction(d); err != nil {
 			return err
 		}
 		// A watch may start at the compaction itself, so what is left of that revision must be an entry too.
 		compacted := r.seed.Revision
 		r.seed.Revision, r.seed.Source = max(compacted-1, entry.Origin.Revision), source
-		if err := r.readPolicy(tx); err != nil {
+		if err := r.readPolicy(d); err != nil {
 			return err
 		}
-		if err := r.readKeys(ctx, tx.Bucket(keyBucket), r.seed.Revision); err != nil {
+		if err := r.readKeys(d, r.seed.Revision); err != nil {
 			return err
 		}
 		state, err := r.seed.State()
@@ -38,7 +37,7 @@ func ReadLive(ctx context.Context, snapshot io.Reader, source uint64, o ReadOpti
 		}
 		return use(state, func(yield func(entry.Record) error) error {
 			p := replayer{state: state, compacted: compacted, yield: yield, salt: o.Keys.Salt()}
-			return r.replay(&p, tx.Bucket(keyBucket).Cursor())
+			return r.replay(&p, d)
 		})
 	})
 }
@@ -50,8 +49,8 @@ func ReadPolicy(ctx context.Context, snapshot io.Reader, o ReadOptions) (*auth.E
 	return r.seed.Policy, err
 }
 
-func (r *reader) viewStream(ctx context.Context, snapshot io.Reader, look func(*bbolt.Tx) error) error {
-	u := unpacker{ctx: ctx}
+func (r *reader) viewStream(ctx context.Context, snapshot io.Reader, look func(*database) error) error {
+	u := unpacker{ctx: ctx, keys: r.Keys}
 	defer u.close()
 	f, err := u.spool(snapshot)
 	if err != nil {
@@ -61,10 +60,14 @@ func (r *reader) viewStream(ctx context.Context, snapshot io.Reader, look func(*
 }
 
 // replay gives p each revision after its state's.
-func (r *reader) replay(p *replayer, versions *bbolt.Cursor) error {
+func (r *reader) replay(p *replayer, d *database) error {
 	var changes []entry.KeyValue
 	revision := p.state.Revision() + 1
-	for at, value := versions.Seek(revisionKey(revision, 0)); at != nil; at, value = versions.Next() {
+	first := revisionKey(revision, 0)
+	err := d.each(keyBucket, oldestFirst, func(at, value []byte) error {
+		if bytes.Compare(at, first) < 0 {
+			return nil
+		}
 		kv, err := readVersion(at, value)
 		if err != nil {
 			return err
@@ -79,6 +82,10 @@ func (r *reader) replay(p *replayer, versions *bbolt.Cursor) error {
 		if len(kv.Key) > 0 {
 			changes = append(changes, *kv)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return p.add(revision, changes)
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/authpb"
 	"google.golang.org/protobuf/proto"
 
@@ -26,16 +25,16 @@ var (
 	authRevisionKey = []byte("authRevision")
 )
 
-func (r *reader) readPolicy(tx *bbolt.Tx) error {
-	settings := tx.Bucket(authBucket)
-	if settings == nil {
-		return nil
+func (r *reader) readPolicy(d *database) error {
+	settings, err := d.items(authBucket)
+	if err != nil || !d.has(authBucket) {
+		return err
 	}
 	e := &auth.Edit{Settings: auth.Settings{Revision: 1}, Users: map[string]*authpb.User{}, Roles: map[string]*authpb.Role{}}
-	if revision := settings.Get(authRevisionKey); len(revision) == 8 {
+	if revision := settings[string(authRevisionKey)]; len(revision) == 8 {
 		e.Revision = binary.BigEndian.Uint64(revision)
 	}
-	enabled := settings.Get(authEnabledKey)
+	enabled := settings[string(authEnabledKey)]
 	if len(enabled) > 1 || len(enabled) == 1 && enabled[0] > 1 {
 		return fmt.Errorf("%w: authentication is neither on nor off", codec.ErrCorrupt)
 	}
@@ -46,14 +45,11 @@ func (r *reader) readPolicy(tx *bbolt.Tx) error {
 		e.Salt = salt[:]
 	}
 	r.seed.Policy = e
-	return errors.Join(readNamed(tx.Bucket(usersBucket), e.Users), readNamed(tx.Bucket(rolesBucket), e.Roles))
+	return errors.Join(readNamed(d, usersBucket, e.Users), readNamed(d, rolesBucket, e.Roles))
 }
 
-func readNamed[T any](b *bbolt.Bucket, items map[string]*T) error {
-	if b == nil {
-		return nil
-	}
-	return b.ForEach(func(name, value []byte) error {
+func readNamed[T any](d *database, bucket []byte, items map[string]*T) error {
+	return d.each(bucket, oldestFirst, func(name, value []byte) error {
 		items[string(name)] = new(T)
 		if err := proto.Unmarshal(value, any(items[string(name)]).(proto.Message)); err != nil {
 			return fmt.Errorf("%w: user or role %q: %w", codec.ErrCorrupt, name, err)

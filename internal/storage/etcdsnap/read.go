@@ -2,6 +2,7 @@ package etcdsnap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,10 +12,8 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"runtime/debug"
 	"time"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
@@ -29,9 +28,7 @@ const (
 	// A database is a whole number of sectors, which is how a hash after it shows.
 	sectorBytes = 512
 	// hashStepBytes are read between looks at the context.
-	hashStepBytes = 32 << 20
-	// lockTimeout is how long to wait for a database that etcd still has open.
-	lockTimeout = time.Second
+	hashStepBytes = 1 << 20
 
 	progressInterval = 2 * time.Second
 )
@@ -70,25 +67,38 @@ func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error)
 	defer f.Close()
 	u := unpacker{ctx: ctx, keys: o.Keys}
 	defer u.close()
-	database, err := u.find(f)
+	file, err := u.find(f)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.view(ctx, database, func(tx *bbolt.Tx) error {
-		return errors.Join(r.readCompaction(tx.Bucket(metaBucket)), r.readLeases(tx.Bucket(leaseBucket)), r.readPolicy(tx), r.readKeys(ctx, tx.Bucket(keyBucket), math.MaxInt64))
+	if err := r.view(ctx, file, func(d *database) error {
+		return errors.Join(r.readCompaction(d), r.readLeases(d), r.readPolicy(d), r.readKeys(d, math.MaxInt64))
 	}); err != nil {
 		return nil, err
 	}
 	return r.seed.State()
 }
 
-// checkHash returns the hash of the database in the file.
-func (r *reader) checkHash(ctx context.Context, f *os.File) ([]byte, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
+// hash returns the hash of f's first bytes, and where the zeros begin in which those end.
+func (r *reader) hash(ctx context.Context, f io.ReaderAt, size int64) (sum []byte, zerosFrom int64, _ error) {
+	hash, buffer := sha256.New(), make([]byte, min(hashStepBytes, size))
+	for done := int64(0); done < size; done += hashStepBytes {
+		r.progress.Do(func() { r.Logger.Info("checking the file", "bytes", done, "of", size) })
+		step := buffer[:min(hashStepBytes, size-done)]
+		if _, err := f.ReadAt(step, done); err != nil || ctx.Err() != nil {
+			return nil, 0, errors.Join(err, ctx.Err())
+		}
+		hash.Write(step)
+		if n := len(bytes.TrimRight(step, "\x00")); n > 0 {
+			zerosFrom = done + int64(n)
+		}
 	}
-	size, hashed := info.Size(), info.Size()%sectorBytes == sha256.Size
+	return hash.Sum(nil), zerosFrom, nil
+}
+
+// open checks a file against its hash or, without one, against itself.
+func (r *reader) open(ctx context.Context, f *io.SectionReader) (*database, error) {
+	size, hashed := f.Size(), f.Size()%sectorBytes == sha256.Size
 	if hashed {
 		size -= sha256.Size
 	}
@@ -99,60 +109,45 @@ func (r *reader) checkHash(ctx context.Context, f *os.File) ([]byte, error) {
 	if !hashed && !r.AllowNoHash {
 		return nil, ErrNoHash
 	}
-	if !hashed {
-		if err := checkPages(ctx, f, header); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
+	var zerosFrom int64
+	if r.fileHash, zerosFrom, err = r.hash(ctx, f, size); err != nil {
 		return nil, err
 	}
-	hash := sha256.New()
-	for done := int64(0); done < size; done += hashStepBytes {
-		r.progress.Do(func() { r.Logger.Info("checking the file", "bytes", done, "of", size) })
-		if _, err := io.CopyN(hash, f, min(hashStepBytes, size-done)); err != nil || ctx.Err() != nil {
-			return nil, errors.Join(err, ctx.Err())
+	if hashed {
+		stored := make([]byte, sha256.Size)
+		if _, err := f.ReadAt(stored, size); err != nil || !bytes.Equal(stored, r.fileHash) {
+			return nil, cmp.Or(err, fmt.Errorf("%w: the file does not match its hash", codec.ErrCorrupt))
 		}
 	}
-	stored, err := io.ReadAll(f)
-	if err == nil && hashed && !bytes.Equal(stored, hash.Sum(nil)) {
-		err = fmt.Errorf("%w: the file does not match its hash", codec.ErrCorrupt)
+	d, err := openDatabase(ctx, f, header)
+	if err == nil && !hashed {
+		err = d.check(zerosFrom)
 	}
-	return hash.Sum(nil), err
+	return d, err
 }
 
 // view checks a database, starts the seed, and calls look.
-func (r *reader) view(ctx context.Context, f *os.File, look func(*bbolt.Tx) error) (err error) {
-	if r.fileHash, err = r.checkHash(ctx, f); err != nil {
+func (r *reader) view(ctx context.Context, f *io.SectionReader, look func(*database) error) error {
+	d, err := r.open(ctx, f)
+	if err != nil {
 		return err
+	}
+	if !d.has(keyBucket) || !d.has(leaseBucket) || !d.has(metaBucket) {
+		return errors.New("it is not etcd's database")
 	}
 	// Objects are named after the chain's checksum, so no two files share names.
 	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(r.fileHash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
-	// bbolt trusts its file, and meets damage with a panic or a bad address.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", codec.ErrCorrupt, cause)
-		}
-	}()
-	open := func(string, int, os.FileMode) (*os.File, error) { return f, nil }
-	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout, OpenFile: open})
-	if err != nil {
-		return fmt.Errorf("it is in use, or is not etcd's database: %w", err)
-	}
-	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
-		if tx.Bucket(keyBucket) == nil || tx.Bucket(leaseBucket) == nil || tx.Bucket(metaBucket) == nil {
-			return errors.New("it is not etcd's database")
-		}
-		return look(tx)
-	})
+	return look(d)
 }
 
 // readCompaction finds the revision of a store whose last changes were compacted away.
-func (r *reader) readCompaction(meta *bbolt.Bucket) error {
+func (r *reader) readCompaction(d *database) error {
+	meta, err := d.items(metaBucket)
+	if err != nil {
+		return err
+	}
 	for _, mark := range compactionMarks {
-		if value := meta.Get(mark); value != nil {
+		if value := meta[string(mark)]; value != nil {
 			revision, _, err := parseRevisionKey(value)
 			if err != nil {
 				return err
@@ -163,8 +158,8 @@ func (r *reader) readCompaction(meta *bbolt.Bucket) error {
 	return nil
 }
 
-func (r *reader) readLeases(leases *bbolt.Bucket) error {
-	return leases.ForEach(func(id, value []byte) error {
+func (r *reader) readLeases(d *database) error {
+	return d.each(leaseBucket, oldestFirst, func(id, value []byte) error {
 		l, err := decodeLease(value)
 		if own, _ := encodeLease(l); err == nil && !bytes.Equal(id, own) {
 			err = fmt.Errorf("%w: lease %x is stored under another id", codec.ErrCorrupt, l.ID)
@@ -175,11 +170,10 @@ func (r *reader) readLeases(leases *bbolt.Bucket) error {
 }
 
 // readKeys finds the keys that are live at a revision. It goes from the newest version back, so the first of each key decides.
-func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket, revision int64) error {
+func (r *reader) readKeys(d *database, revision int64) error {
 	seen := map[string]bool{}
-	cursor := keys.Cursor()
 	var later []byte
-	for at, value := cursor.Last(); at != nil && ctx.Err() == nil; at, value = cursor.Prev() {
+	return d.each(keyBucket, newestFirst, func(at, value []byte) error {
 		kv, err := readVersion(at, value)
 		if err != nil {
 			return err
@@ -188,7 +182,7 @@ func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket, revision int6
 			return fmt.Errorf("%w: revision %d is out of order", codec.ErrCorrupt, kv.ModRevision)
 		}
 		if later = at; kv.ModRevision > revision {
-			continue
+			return nil
 		}
 		r.progress.Do(func() { r.Logger.Info("reading keys", "live", len(r.seed.Keys), "back_to_revision", kv.ModRevision) })
 		r.seed.Revision = max(r.seed.Revision, kv.ModRevision)
@@ -196,8 +190,8 @@ func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket, revision int6
 			r.seed.Keys = append(r.seed.Keys, kv)
 		}
 		seen[string(kv.Key)] = true
-	}
-	return ctx.Err()
+		return nil
+	})
 }
 
 // readVersion decodes an item of the bucket of keys. One that only bumps the revision is the deletion of an empty key.

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -91,22 +92,24 @@ func kindOf(start []byte) kind {
 type unpacker struct {
 	ctx      context.Context
 	keys     *crypt.Ring
-	scratch  []*os.File // which have no names, and so cannot be left behind
-	database *os.File
+	scratch  []*tempFile
+	database *io.SectionReader
 	name     string   // of the database
 	passedBy []string // what the first few other files are
 }
 
 // find returns the database that f is or holds. It is valid until close.
-func (u *unpacker) find(f *os.File) (*os.File, error) {
+func (u *unpacker) find(f *os.File) (*io.SectionReader, error) {
 	info, err := f.Stat()
 	switch {
 	case err != nil:
 		return nil, err
 	case info.IsDir():
 		return nil, errors.New("it is a directory: name a snapshot file or, with --allow-no-hash, the member/snap/db of a stopped etcd")
+	case errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK): // as bbolt locks it
+		return nil, errors.New("it is in use: stop etcd, or save a snapshot")
 	case info.Mode().IsRegular():
-		err = u.visit("it", f, 0)
+		err = u.visit("it", io.NewSectionReader(f, 0, info.Size()), 0)
 	default: // a pipe can be read only once
 		err = u.visit("it", bufio.NewReader(f), 0)
 	}
@@ -134,7 +137,7 @@ func (u *unpacker) visit(name string, source io.Reader, layer int) error {
 	if k == databaseKind && u.database != nil {
 		return fmt.Errorf("both %s and %s are databases: unpack it, and name the one that you want", u.name, name)
 	}
-	file, _ := source.(*os.File)
+	file, _ := source.(*io.SectionReader)
 	if file == nil && (k == databaseKind || k == zipKind) {
 		if file, err = u.spool(r); err != nil {
 			return err
@@ -199,12 +202,8 @@ func (u *unpacker) visitTar(r io.Reader, layer int) error {
 	}
 }
 
-func (u *unpacker) visitZip(f *os.File, layer int) error {
-	info, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	members, err := zip.NewReader(f, info.Size())
+func (u *unpacker) visitZip(f *io.SectionReader, layer int) error {
+	members, err := zip.NewReader(f, f.Size())
 	if err != nil {
 		return fmt.Errorf("it is cut short or damaged: %w", err)
 	}
@@ -226,23 +225,20 @@ func (u *unpacker) visitZip(f *os.File, layer int) error {
 	return nil
 }
 
-// spool copies r to a file in $TMPDIR.
-func (u *unpacker) spool(r io.Reader) (*os.File, error) {
-	f, err := os.CreateTemp("", "cairn-import-")
+// spool copies r to a temporary file, which is encrypted if the cluster is.
+func (u *unpacker) spool(r io.Reader) (*io.SectionReader, error) {
+	t, err := newTempFile(u.keys.NewKey())
 	if err != nil {
 		return nil, err
 	}
-	u.scratch = append(u.scratch, f)
-	if err := os.Remove(f.Name()); err != nil {
-		return nil, err
-	}
-	_, err = io.Copy(f, r)
-	return f, err
+	u.scratch = append(u.scratch, t)
+	err = t.fill(r)
+	return io.NewSectionReader(t, 0, t.size), err
 }
 
 func (u *unpacker) close() {
-	for _, f := range u.scratch {
-		f.Close()
+	for _, t := range u.scratch {
+		t.file.Close()
 	}
 }
 

@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +24,11 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/format/crypt"
+	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 func gzipped(data []byte) []byte {
@@ -185,6 +192,67 @@ func TestNoWrongBitInTheStructureOfAPageChangesWhatIsRead(t *testing.T) {
 					t.Errorf("with a wrong bit at %d, it came back different, with %d keys", at, got.Keys())
 				}
 				database[at] ^= bit
+			}
+		}
+	}
+}
+
+func TestADatabaseWhoseEndIsZerosIsRefusedThoughItNeedsNoHash(t *testing.T) {
+	kv := &entry.KeyValue{Key: []byte("k"), Value: entry.ValueOf(bytes.Repeat([]byte("v"), 30_000)), CreateRevision: 9, ModRevision: 9, Version: 1}
+	seed := store.Seed{Revision: 9, Keys: []*entry.KeyValue{kv}}
+	// This transaction leaves the value in the last pages that are used, and the later ones use early pages again.
+	rewrite := func(tx *bbolt.Tx) error {
+		jump, _ := tx.Bucket(keyBucket).Cursor().Last()
+		return tx.Bucket(keyBucket).Delete(jump)
+	}
+	touch := func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put([]byte("term"), make([]byte, 8)) }
+	database := edited(t, save(t, must(seed.State())), rewrite, touch, touch, touch)
+	want := contents(must(load(t, database, true)))
+	for size := len(database); size > sniffBytes; size -= 211 {
+		clear(database[size:])
+		if got, err := load(t, database, true); err == nil && !reflect.DeepEqual(contents(got), want) {
+			t.Fatalf("with zeros from %d of %d, it came back different", size, len(database))
+		}
+	}
+}
+
+// A spy looks at this process's temporary files, once all of its own bytes have been read.
+type spy struct {
+	io.Reader
+	dir  string
+	seen []byte
+}
+
+func (s *spy) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	for _, fd := range must(filepath.Glob("/proc/self/fd/*")) {
+		if name, _ := os.Readlink(fd); err != nil && strings.HasPrefix(name, s.dir) {
+			s.seen = append(s.seen, must(os.ReadFile(fd))...)
+		}
+	}
+	return n, err
+}
+
+func TestWithAKeyNoTemporaryFileShowsASecret(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it finds nameless files in /proc")
+	}
+	state, dir := sample(3000, 1000), t.TempDir()
+	file := save(t, state)
+	t.Setenv("TMPDIR", dir)
+	for _, keys := range []*crypt.Ring{nil, crypttest.Ring(t, "a")} {
+		o, live := ReadOptions{Keys: keys, Logger: slog.New(slog.DiscardHandler)}, &spy{Reader: bytes.NewReader(file), dir: dir}
+		must(ReadPolicy(t.Context(), live, o))
+		u, packed := unpacker{ctx: t.Context(), keys: keys}, &spy{Reader: bytes.NewReader(gzipped(archived(zip.NewWriter, file))), dir: dir}
+		must(0, u.visit("it", packed, 0))
+		_, _ = packed.Read(make([]byte, 1))
+		if !bytes.Equal(must(io.ReadAll(u.database)), file) {
+			t.Error("the database came back different")
+		}
+		u.close()
+		for _, s := range []*spy{live, packed} {
+			if shows := bytes.Contains(s.seen, []byte("key-")); len(s.seen) == 0 || shows != (keys == nil) {
+				t.Errorf("with the key %v, keys show in %d bytes: %v", keys.Current(), len(s.seen), shows)
 			}
 		}
 	}
