@@ -31,7 +31,7 @@ const (
 func (m *mover) compare(ctx context.Context, n *nodes) error {
 	revision, keys, limit := n.progress.Load().Revision, 0, int64(pageKeys)
 	page := func(ctx context.Context, c *clientv3.Client, from, end string, more ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+		ctx, cancel := forCall(ctx, pageTimeout)
 		defer cancel()
 		return c.Get(ctx, from, append(more, clientv3.WithRange(end), clientv3.WithRev(revision))...)
 	}

@@ -19,8 +19,16 @@ type finalError struct{ error }
 
 func finalf(format string, args ...any) error { return finalError{fmt.Errorf(format, args...)} }
 
+// final makes err, which may be nil, a finalError.
+func final(err error) error {
+	if err == nil {
+		return nil
+	}
+	return finalError{err}
+}
+
 func isFinal(err error) bool {
-	if _, final := errors.AsType[finalError](err); final {
+	if _, ok := errors.AsType[finalError](err); ok {
 		return true
 	}
 	code := codeOf(err)

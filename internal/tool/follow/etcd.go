@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -22,8 +23,13 @@ const callTimeout = 10 * time.Second
 
 // dial returns a client that outlives ctx, so that an interrupted switch can still be called off.
 func dial(ctx context.Context, config clientv3.Config) (*clientv3.Client, error) {
-	config.Context, config.DialTimeout = context.WithoutCancel(ctx), callTimeout
 	config.DialKeepAliveTime, config.DialKeepAliveTimeout = callTimeout, callTimeout
+	return dialPatiently(ctx, config)
+}
+
+// dialPatiently is dial for a client that stays connected to a process that has frozen.
+func dialPatiently(ctx context.Context, config clientv3.Config) (*clientv3.Client, error) {
+	config.Context, config.DialTimeout = context.WithoutCancel(ctx), callTimeout
 	if err := Probe(ctx, config); err != nil {
 		return nil, err
 	}
@@ -49,7 +55,12 @@ func Probe(ctx context.Context, config clientv3.Config) error {
 	return nil
 }
 
-// askAll makes a call at each endpoint, so that a frozen member holds nothing up. It returns the first answer, which may be a refusal.
+// forCall bounds a call, and has a member that is cut off turn it away at once, so that the client goes on to another.
+func forCall(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
+}
+
+// askAll makes a call at each endpoint, so that a frozen member holds nothing up. It returns the first answer, which may be a voter's refusal.
 func askAll[T any](ctx context.Context, c *clientv3.Client, call func(context.Context, pb.MaintenanceClient) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -65,6 +76,9 @@ func askAll[T any](ctx context.Context, c *clientv3.Client, call func(context.Co
 			if err == nil {
 				defer connection.Close()
 				answer, err = call(ctx, pb.NewMaintenanceClient(connection))
+			}
+			if errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
+				err = status.Error(codes.Unavailable, "it is a learner")
 			}
 			outcomes <- outcome{answer, err}
 		}()
@@ -94,7 +108,7 @@ func (m *mover) alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespons
 
 // present returns the header of a linearizable read.
 func present(ctx context.Context, c *clientv3.Client) (*pb.ResponseHeader, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := forCall(ctx, callTimeout)
 	defer cancel()
 	r, err := c.Get(ctx, "\x00", clientv3.WithCountOnly())
 	if err != nil {
@@ -105,20 +119,20 @@ func present(ctx context.Context, c *clientv3.Client) (*pb.ResponseHeader, error
 
 // checkEtcd is present, if etcd and the caller's rights will do for all of the move.
 func (m *mover) checkEtcd(ctx context.Context) (*pb.ResponseHeader, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := forCall(ctx, callTimeout)
 	defer cancel()
 	// The bare call spares an anonymous caller the client's hundred attempts to sign in.
 	if _, err := pb.NewAuthClient(m.etcd.ActiveConnection()).RoleList(ctx, new(pb.AuthRoleListRequest)); isFinal(err) || codeOf(err) == codes.FailedPrecondition {
-		return nil, fmt.Errorf("%s: %s", giveRoot, status.Convert(err).Message())
+		return nil, finalf("%s: %s", giveRoot, status.Convert(err).Message())
 	}
 	if _, err := m.etcd.AuthStatus(ctx); codeOf(err) == codes.Unimplemented {
-		return nil, errors.New("it is older than 3.5, and cannot tell whether its users change: upgrade it, or import a snapshot")
+		return nil, finalf("it is older than 3.5, and cannot tell whether its users change: upgrade it, or import a snapshot")
 	}
 	return present(ctx, m.etcd)
 }
 
 // dialLeader returns a client of one member: etcd's leader, if that is among the endpoints.
-func (m *mover) dialLeader(ctx context.Context) (*clientv3.Client, error) {
+func (m *mover) dialLeader(ctx context.Context, dial func(context.Context, clientv3.Config) (*clientv3.Client, error)) (*clientv3.Client, error) {
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	members := make([]*clientv3.StatusResponse, len(m.Etcd.Endpoints))
@@ -147,7 +161,7 @@ func (m *mover) dialLeader(ctx context.Context) (*clientv3.Client, error) {
 }
 
 func (m *mover) withSnapshot(ctx context.Context, read func(io.Reader) error) error {
-	member, err := m.dialLeader(ctx)
+	member, err := m.dialLeader(ctx, dial)
 	if err != nil {
 		return fmt.Errorf("etcd: %w", err)
 	}
@@ -157,26 +171,33 @@ func (m *mover) withSnapshot(ctx context.Context, read func(io.Reader) error) er
 		return fmt.Errorf("ask etcd for a snapshot: %w", err)
 	}
 	defer snapshot.Snapshot.Close()
-	return read(&download{Reader: snapshot.Snapshot, mover: m, report: rate.Sometimes{Interval: reportInterval}})
+	d := &download{Reader: snapshot.Snapshot, mover: m, report: rate.Sometimes{Interval: reportInterval}}
+	if err = read(d); d.failure != nil {
+		return fmt.Errorf("save etcd's snapshot: %w", d.failure)
+	}
+	return err
 }
 
 // A download reports how much of a snapshot has arrived.
 type download struct {
 	io.Reader
-	mover  *mover
-	report rate.Sometimes
-	bytes  int64
+	mover   *mover
+	report  rate.Sometimes
+	bytes   int64
+	failure error
 }
 
 func (d *download) Read(p []byte) (int, error) {
 	n, err := d.Reader.Read(p)
-	d.bytes += int64(n)
+	if d.bytes += int64(n); err != io.EOF {
+		d.failure = err
+	}
 	d.report.Do(func() { d.mover.Logger.Info("saving etcd's snapshot", "bytes", d.bytes) })
 	return n, err
 }
 
 func sameUsers(ctx context.Context, etcd *clientv3.Client, n *nodes) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := forCall(ctx, callTimeout)
 	defer cancel()
 	theirs, err := etcd.AuthStatus(ctx)
 	if err != nil {

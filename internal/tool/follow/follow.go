@@ -56,39 +56,58 @@ type mover struct {
 	feed            *feed
 	sawImporting    bool
 	compared        bool
+	switched        bool
 	raised          int // fences of this run that may still stand
 }
 
 // Run follows etcd until the switch, whoever makes it, and returns the last revision that the two share.
 func Run(ctx context.Context, o Options) (revision int64, err error) {
 	m := &mover{Options: o}
-	if m.etcd, err = dial(ctx, o.Etcd); err != nil {
+	if err := Probe(ctx, o.Etcd); err != nil {
+		return 0, fmt.Errorf("etcd: %w", err)
+	}
+	if err := m.retry(ctx, func() (err error) {
+		m.etcd, err = dial(ctx, o.Etcd)
+		return err
+	}); err != nil {
 		return 0, fmt.Errorf("etcd: %w", err)
 	}
 	defer m.etcd.Close()
 	defer func() { m.feed.stop() }()
-	if err := m.begin(ctx); err != nil {
+	if err := m.retry(ctx, func() error { return m.begin(ctx) }); err != nil {
 		return 0, err
 	}
 	defer func() { err = m.explain(ctx, err) }()
+	err = m.retry(ctx, func() (err error) {
+		switch revision, err = m.session(ctx); {
+		case lacksUser(err) && o.Etcd.Username == "":
+			return finalf("authentication has been enabled: " + giveRoot)
+		case lacksUser(err):
+			return errors.New("authentication has been enabled") // the next session signs in
+		}
+		return err
+	})
+	return revision, err
+}
+
+// retry makes attempts until one succeeds, or fails for good.
+func (m *mover) retry(ctx context.Context, attempt func() error) error {
 	warning := rate.Sometimes{Interval: reportInterval}
 	for {
 		began := time.Now()
-		switch revision, err = m.session(ctx); {
-		case lacksUser(err) && o.Etcd.Username == "":
-			return 0, errors.New("authentication has been enabled: " + giveRoot)
-		case err == nil || isFinal(err) && !lacksUser(err): // the next session signs in
-			return revision, err
+		switch err := attempt(); {
+		case err == nil || isFinal(err):
+			return err
 		case ctx.Err() == nil:
 			warning.Do(func() { m.Logger.Warn("waiting", "because", err) })
 		}
 		if wait.Sleep(ctx, retryInterval-time.Since(began)) != nil || ctx.Err() != nil {
-			return 0, errors.New("interrupted: run it again to go on, before etcd compacts what the cluster lacks")
+			return errors.New("interrupted: run it again to go on, before etcd compacts what the cluster lacks")
 		}
 	}
 }
 
-// begin finds the cluster in the bucket, or makes it.
+// begin finds the cluster in the bucket, or makes it. Only etcd's failures are worth another attempt: the archive makes its own.
 func (m *mover) begin(ctx context.Context) error {
 	now, err := m.checkEtcd(ctx)
 	if err != nil {
@@ -98,20 +117,21 @@ func (m *mover) begin(ctx context.Context) error {
 	if err := bootstrap.CheckNoCluster(ctx, m.Archive); errors.Is(err, bootstrap.ErrClusterExists) {
 		h, err := m.Archive.ExistingHead(ctx)
 		m.cluster = h.Cluster
-		return err
+		return final(err)
 	} else if err != nil {
-		return err
+		return final(err)
 	}
 	// What is written from now on waits in memory, so etcd may compact it while the copy is made.
+	m.feed.stop()
 	m.feed, m.cluster = m.startFeed(ctx, now.Revision), m.First.Cluster
 	return m.withSnapshot(ctx, func(snapshot io.Reader) error {
-		return etcdsnap.ReadLive(ctx, snapshot, m.source, etcdsnap.ReadOptions{Keys: m.Archive.Options().Keys, Logger: m.Logger}, func(state *store.State, history etcdsnap.History) error {
+		return final(etcdsnap.ReadLive(ctx, snapshot, m.source, etcdsnap.ReadOptions{Keys: m.Archive.Options().Keys, Logger: m.Logger}, func(state *store.State, history etcdsnap.History) error {
 			h, err := bootstrap.ImportHistory(ctx, m.Archive, m.First, state, history)
 			if err == nil {
 				m.Logger.Info("copied; start the nodes now", "cluster", fmt.Sprintf("%x", h.Cluster), "revision", h.Tip.Revision)
 			}
 			return err
-		})
+		}))
 	})
 }
 
@@ -124,7 +144,7 @@ func (m *mover) session(ctx context.Context) (switchedAt int64, _ error) {
 	defer n.close()
 	at := n.progress.Load()
 	if !at.Source.Importing() {
-		return at.Source.SwitchedAt, m.checkSwitched(ctx, at.Source.SwitchedAt)
+		return at.Source.SwitchedAt, m.checkSwitched(ctx, n)
 	}
 	m.sawImporting = true
 	if !m.feed.reaches(at.Revision) {
@@ -140,7 +160,7 @@ func (m *mover) session(ctx context.Context) (switchedAt int64, _ error) {
 	})
 	err = tasks.Wait()
 	if source := n.progress.Load().Source; !source.Importing() {
-		return source.SwitchedAt, nil
+		return source.SwitchedAt, m.checkSwitched(ctx, n)
 	}
 	if isFinal(overseen) { // it tells what became of etcd, if the pump failed during the switch
 		return 0, overseen
@@ -219,7 +239,7 @@ func (m *mover) followUsers(ctx context.Context, n *nodes) error {
 	m.Logger.Info("etcd's users or roles have changed")
 	before := n.progress.Load()
 	err := m.withSnapshot(ctx, func(snapshot io.Reader) error {
-		policy, err := etcdsnap.ReadPolicy(ctx, snapshot, etcdsnap.ReadOptions{Logger: m.Logger})
+		policy, err := etcdsnap.ReadPolicy(ctx, snapshot, etcdsnap.ReadOptions{Keys: m.Archive.Options().Keys, Logger: m.Logger})
 		if err != nil {
 			return err
 		}

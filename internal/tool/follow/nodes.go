@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,19 +37,10 @@ type nodes struct {
 
 // connect reaches the nodes that have records in the bucket, and checks that they follow this etcd.
 func (m *mover) connect(ctx context.Context) (*nodes, error) {
-	records, err := m.Archive.CurrentNodes(ctx, m.cluster)
-	if err != nil {
-		return nil, err
-	}
 	config := m.Etcd
-	config.Endpoints = nil
-	for _, r := range records {
-		if !r.Left {
-			config.Endpoints = append(config.Endpoints, r.ClientURL)
-		}
-	}
-	if len(config.Endpoints) == 0 {
-		return nil, errors.New("no node has been started on the bucket")
+	var err error
+	if config.Endpoints, err = m.findNodes(ctx); err != nil {
+		return nil, err
 	}
 	n := new(nodes)
 	if n.client, err = dial(ctx, config); errors.Is(err, rpctypes.ErrAuthFailed) && m.NodeUser != "" {
@@ -68,6 +60,41 @@ func (m *mover) connect(ctx context.Context) (*nodes, error) {
 		return nil, err
 	}
 	return n, nil
+}
+
+// findNodes returns the addresses that may be sent root's password and the data.
+func (m *mover) findNodes(ctx context.Context) (endpoints []string, _ error) {
+	keys := m.Archive.Options().Keys
+	_ = keys.Reload()                                      // a file that cannot be read leaves the keys as they were
+	if _, err := m.Archive.ExistingHead(ctx); err != nil { // which tells what keys are still in use
+		return nil, err
+	}
+	records, err := m.Archive.CurrentNodes(ctx, m.cluster)
+	if err != nil {
+		return nil, err
+	}
+	// etcd's client goes by the first endpoint's scheme, whatever certificates it has. A signed record may be an old one.
+	needsTLS := keys != nil && (m.Etcd.TLS != nil || slices.ContainsFunc(m.Etcd.Endpoints, hasTLS))
+	reason := errors.New("no node has been started on the bucket")
+	for _, r := range records {
+		switch {
+		case r.Left:
+		case !keys.Trusts(r):
+			reason = fmt.Errorf("the record of node %q is not signed with the encryption key: run this build on the nodes", r.Name)
+		case needsTLS && !hasTLS(r.ClientURL):
+			reason = fmt.Errorf("node %q is at %s, but this command uses TLS: give the node --cert-file and --key-file", r.Name, r.ClientURL)
+		default:
+			endpoints = append(endpoints, r.ClientURL)
+		}
+	}
+	if len(endpoints) == 0 {
+		return nil, reason
+	}
+	return endpoints, nil
+}
+
+func hasTLS(endpoint string) bool {
+	return strings.HasPrefix(endpoint, "https:") || strings.HasPrefix(endpoint, "unixs:")
 }
 
 func (m *mover) checkCluster(p *etcdapi.ImportProgress) error {

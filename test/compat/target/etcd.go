@@ -21,9 +21,11 @@ import (
 
 // EtcdTool returns the path of "server", "etcdctl" or "etcdutl" as test/etcd pins them,
 // building it if need be.
-func EtcdTool(t *testing.T, name string) string {
+func EtcdTool(t *testing.T, name string) string { return toolOf(t, "etcd", name) }
+
+func toolOf(t *testing.T, module, name string) string {
 	// Tests run one directory below test/compat.
-	path, err := exec.Command("go", "-C", "../../etcd", "tool", "-n", name).Output()
+	path, err := exec.Command("go", "-C", "../../"+module, "tool", "-n", name).Output()
 	require.NoError(t, err, "building etcd's %s", name)
 	return strings.TrimSpace(string(path))
 }
@@ -43,7 +45,16 @@ type etcdNode struct {
 
 // StartEtcd starts an empty cluster of etcd and waits until it serves.
 func StartEtcd(t *testing.T, size int, flags ...string) *Etcd {
-	e, binary := &Etcd{t: t}, EtcdTool(t, "server")
+	return startEtcd(t, EtcdTool(t, "server"), size, flags)
+}
+
+// StartOldestEtcd is StartEtcd for etcd 3.5.
+func StartOldestEtcd(t *testing.T, size int, flags ...string) *Etcd {
+	return startEtcd(t, toolOf(t, "etcd/oldest", "server"), size, flags)
+}
+
+func startEtcd(t *testing.T, binary string, size int, flags []string) *Etcd {
+	e := &Etcd{t: t}
 	var peers []string
 	for i := range size {
 		name, host := fmt.Sprint("etcd", i), "http://"+ownHost()

@@ -1,0 +1,21 @@
+# known-N8: a change to etcd's users could be left behind in silence
+
+**Found by** a review of the manual's limits against the promises. etcd takes changes to users behind the fence. One that came after the last look was not copied, and the switch exited with 0.
+
+**Cause.** Nothing looked at etcd again once the cluster had switched.
+
+**Fix.** The run that switches then checks that etcd still refuses writes, is at the same revision, and has no newer users. Otherwise it fails, and says that the cluster takes writes. Any later run makes the same check.
+That run cannot see a change if the cluster's own users have had as many since.
+
+**Still open.** After the command has exited, etcd takes changes to users, and answers reads and renewals, until it is stopped. A run in which nobody calls it and one in which somebody does look alike to the cluster and the command.
+
+| to stop etcd for good | |
+|---|---|
+| Another alarm | None covers users, reads or renewals. |
+| Delete its users, or enable authentication | The command needs root to check anything later, and root can undo it. It does nothing for clients with root's certificate. |
+| Take away its quorum, by changing its members | Weighed and not built. It cannot be taken back, a later run could check nothing, and serializable reads go on. |
+| Stay until etcd has stopped | Scripts stop etcd only once the command has exited. |
+
+**Cost.** Three calls to etcd before the command exits.
+
+**Tests.** `TestASwitchReportsAChangeOfUsersThatItLeftBehind`. `TestEtcdTakesNoChangeOfUsersOnceTheSwitchHasExited` is expected to fail.
