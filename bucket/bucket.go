@@ -49,6 +49,15 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 }
 
+// Endpoint returns where b sends its requests, without the scheme or any secret, whether its URL or the environment said so.
+// It is empty for a directory and for AWS's own S3, where the bucket's name says it all. A wrapper passes the method on.
+func Endpoint(b Bucket) string {
+	if b, ok := b.(interface{ Endpoint() string }); ok {
+		return b.Endpoint()
+	}
+	return ""
+}
+
 // A Condition restricts a Put. The zero Condition always holds.
 type Condition struct {
 	Absent bool   // the object must not exist

@@ -58,6 +58,23 @@ func CheckRights(ctx context.Context, b Bucket) error {
 	return persist(ctx, func() error { return b.Delete(ctx, probePrefix+rand.Text()) })
 }
 
+// Same reports whether an object that is put in b shows in other. It deletes that object again, and only reads other.
+func Same(ctx context.Context, b, other Bucket) (same bool, err error) {
+	name := probePrefix + rand.Text()
+	defer func() { _ = b.Delete(ctx, name) }() // one that stays does no harm
+	err = persist(ctx, func() error {
+		if _, err := b.Put(ctx, name, []byte(name), Condition{}); err != nil {
+			return err
+		}
+		_, _, err := other.Get(ctx, name)
+		if same = err == nil; errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+	return same, err
+}
+
 type prober struct {
 	endpoints []Bucket
 	serial    atomic.Int64

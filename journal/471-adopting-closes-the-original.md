@@ -1,5 +1,7 @@
 # 471. Adopting a copy closes its original
 
+[stores-L3](bug-stores-L3-a-closed-original-goes-on-serving.md), [N4](bug-known-N4-adopt-can-leave-two-homes.md) and [X10](bug-known-X10-an-exact-clone.md) replace these decisions.
+
 ## The problem
 
 After a move, the guide said never to start a node on the original again. One node of three kept its old `--bucket`, which is as ordinary as a typo.

@@ -48,7 +48,7 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return remote.New(l, &store{client, remote.WarnOfVersions(ctx)}), nil
+	return remote.New(l, client.URL(), &store{client, remote.WarnOfVersions(ctx)}), nil
 }
 
 var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)

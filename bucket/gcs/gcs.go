@@ -64,7 +64,7 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return remote.New(l, &store{l.Bucket, service.Objects}), nil
+	return remote.New(l, endpoint, &store{l.Bucket, service.Objects}), nil
 }
 
 func (s *store) Get(ctx context.Context, key string, offset, length int64) (remote.Download, error) {

@@ -54,7 +54,7 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return remote.New(s.Location, s), nil
+	return remote.New(s.Location, aws.ToString(s.client.Options().BaseEndpoint), s), nil
 }
 
 func open(ctx context.Context, url string) (*store, error) {

@@ -212,3 +212,24 @@ func TestBadURLsAndMissingCredentialsAreNamedWithoutSecrets(t *testing.T) {
 		})
 	}
 }
+
+func TestABucketTellsItsEndpointWhetherTheURLOrTheEnvironmentNamesIt(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+	t.Setenv("STORAGE_EMULATOR_HOST", "127.0.0.1:2")
+	t.Setenv("AZURE_STORAGE_SAS_TOKEN", "sig=dummy")
+	for url, want := range map[string]string{
+		"s3://b/p":                              "127.0.0.1:1",
+		"gs://b/p":                              "127.0.0.1:2",
+		"s3://b/p?endpoint=http://LocalHost:3/": "localhost:3",
+		"azblob://c/p?endpoint=http://127.0.0.1:4/account": "127.0.0.1:4/account/c",
+		"file://" + t.TempDir():                            "",
+	} {
+		b, err := stores.Open(t.Context(), url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := bucket.Endpoint(b); got != want {
+			t.Errorf("%s: got %q, want %q", url, got, want)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -15,7 +16,7 @@ import (
 const (
 	// operatorPollInterval is how soon a waiting node notices `cairn init` or `cairn adopt`.
 	operatorPollInterval = time.Second
-	// identityCheckLeases is how many lease lengths lie between a leader's looks at the identity. Each is a get and a list.
+	// identityCheckLeases is how many lease lengths lie between a leader's looks at the identity. Each is two gets and a list.
 	identityCheckLeases = 3
 )
 
@@ -28,16 +29,32 @@ func (p *deps) awaitInit(ctx context.Context) error {
 	})
 }
 
+// errMoved has a node start over, and so wait like any other at an original that was closed.
+var errMoved = fmt.Errorf("%w, or by a move to another bucket", errSuperseded)
+
+// refuseMoved keeps a closed head from the replica. Without that head's ETag no put of this process can land.
+func (e *env) refuseMoved(v head.Version, err error) (head.Version, error) {
+	if err == nil && v.Moved != (head.Move{}) {
+		e.end(errMoved)
+		return head.Version{}, identity.ErrMoved
+	}
+	return v, err
+}
+
+func (r *reach) Endpoint() string { return bucket.Endpoint(r.Bucket) }
+
 // awaitAdoption returns once the bucket no longer says that it is a copy with the head v.
 func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) error {
 	advice := fmt.Errorf("%w. Check --bucket. If the cluster has moved here, or was put back from a backup, and runs nowhere else, "+
 		"run `cairn adopt --bucket URL` once, and this node starts by itself. For a second cluster with the same data, use `cairn restore`", cause)
 	return p.awaitOperator(ctx, advice, func() bool {
 		// If the head is found lost meanwhile, this node must save its log like the others.
-		if now, err := p.archive.CheckedHead(ctx); err != nil || now.Cluster != v.Cluster {
+		now, err := p.archive.CheckedHead(ctx)
+		if err != nil || now.Cluster != v.Cluster {
 			return true
 		}
-		_, err := identity.Read(ctx, p.archive, v.Cluster)
+		_, err = identity.Admit(ctx, p.archive, &v.Head)
+		v = now
 		return !errors.Is(err, identity.ErrCopy)
 	})
 }
@@ -70,6 +87,8 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 			return
 		}
 		switch id, err := identity.Read(ctx, p.archive, before.Head.Cluster); {
+		case errors.Is(err, identity.ErrMoved): // by an earlier release, which left the head open
+			p.end(errMoved)
 		case err == nil && id != 0 && id != p.identity:
 			p.logger.Error("the bucket was adopted while this node ran; restart every node that ran then, and the clients")
 		case err == nil && id != 0, err != nil && !errors.Is(err, identity.ErrCopy):

@@ -19,14 +19,15 @@ func (c *Cluster) Init(ctx context.Context, bucketURL string) error {
 	return c.runIfKnown(ctx, "init", bucketURL)
 }
 
-// Adopt runs `cairn adopt` on a bucket. A build that lacks the command serves a copy without it.
+// Adopt runs `cairn adopt` on a bucket, as for a drill: the original may be out of its reach, and the copy damaged.
+// A build that lacks the command serves a copy without it, and one that lacks the flags ignores their variables.
 func (c *Cluster) Adopt(ctx context.Context, bucketURL string) error {
-	return c.runIfKnown(ctx, "adopt", bucketURL)
+	return c.runIfKnown(ctx, "adopt", bucketURL, "CAIRN_ASSUME_NO_ORIGINAL=true", "CAIRN_SKIP_VERIFY=true")
 }
 
-func (c *Cluster) runIfKnown(ctx context.Context, command, bucketURL string) error {
+func (c *Cluster) runIfKnown(ctx context.Context, command, bucketURL string, variables ...string) error {
 	cmd := exec.CommandContext(ctx, c.config.Binary, command, "--bucket", bucketURL)
-	cmd.Env = append(os.Environ(), c.environment(command)...)
+	cmd.Env = slices.Concat(os.Environ(), c.environment(command), variables)
 	if said, err := cmd.CombinedOutput(); err != nil && !bytes.Contains(said, []byte("unknown command")) {
 		return fmt.Errorf("cairn %s: %w: %s", command, err, said)
 	}

@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -104,13 +105,23 @@ var (
 
 type store struct {
 	Location
-	api  API
-	pace pacer
+	server string
+	api    API
+	pace   pacer
 }
 
-// New returns the bucket at l.
-func New(l Location, api API) bucket.Bucket {
-	return &store{Location: l, api: api, pace: pacer{holds: map[lane]*hold{}}}
+// New returns the bucket at l. server is the URL to which api sends its requests, or empty if the SDK chooses that.
+func New(l Location, server string, api API) bucket.Bucket {
+	return &store{Location: l, server: server, api: api, pace: pacer{holds: map[lane]*hold{}}}
+}
+
+// Endpoint is for [bucket.Endpoint].
+func (s *store) Endpoint() string {
+	u, err := url.Parse(s.server)
+	if err != nil {
+		return "" // and no request is sent anywhere
+	}
+	return strings.ToLower(u.Host) + strings.TrimRight(u.Path, "/")
 }
 
 func (s *store) Get(ctx context.Context, name string) ([]byte, string, error) {

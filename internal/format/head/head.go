@@ -86,7 +86,18 @@ type Head struct {
 	// Pending is how many entries at the tip the holder had yet to commit as it wrote this.
 	// They are kept, but for a moment its reads lack them. Only a read-only node goes by it.
 	Pending entry.Index `json:"pending,omitempty"`
+	// Moved closes the bucket. No node takes in such a head, so none ever puts another over it.
+	Moved Move `json:"moved,omitzero"`
 	Manifest
+}
+
+// A Move says where a cluster has gone. It is added to a released head, whose Mark stays as it was: the new home goes on from that.
+type Move struct {
+	// To is the new home's Location, and Endpoint is where it was reached.
+	To       string `json:"to"`
+	Endpoint string `json:"endpoint,omitempty"`
+	// Attempt is random, so that each closing changes the head's ETag.
+	Attempt uint64 `json:"attempt,string"`
 }
 
 // A Disk describes the only voter's, so that an old or copied one cannot pass for it.
@@ -131,6 +142,12 @@ type Version struct {
 
 // Encode returns the head's stored form.
 func (h *Head) Encode() []byte { return wrapAs(Format, h) }
+
+// HasFormat reports whether b is a sound head of Format, and not of the one before.
+func HasFormat(b []byte) bool {
+	e, err := open(b)
+	return err == nil && e.Format == Format
+}
 
 // Decode checks and decodes a stored head.
 func Decode(b []byte) (Head, error) {

@@ -2,8 +2,8 @@ package head
 
 import "fmt"
 
-// An Identity ties a cluster to one place, by two things that a copy of its objects does not carry
-// along: where they are, and the time that the store gave one of them.
+// An Identity ties a cluster to one place, by what a copy of its objects does not carry
+// along: where they are, how that is reached, and the time that the store gave one of them.
 type Identity struct {
 	// ID is random, and never 0. Clients tell a cluster from an adopted copy by it.
 	ID uint64 `json:"id,string"`
@@ -12,7 +12,12 @@ type Identity struct {
 	// Anchor names an object that is written once, and Modified is the Unix time in milliseconds that a listing shows for it.
 	Anchor   string `json:"anchor"`
 	Modified int64  `json:"modified"`
+	// Endpoints are known to lead to this very store, oldest first. An identity that an earlier release wrote has none.
+	Endpoints []string `json:"endpoints,omitempty"`
+	// Since is the head's counter when the first of them was noted. While it stands there, no node has led and any endpoint may join them.
+	Since uint64 `json:"since,omitempty"`
 	// MovedTo, if it is not empty, is the Location of a copy that has been adopted. The identity then holds nowhere.
+	// It repeats the head's Moved, and so outlasts a head that is lost or put back.
 	MovedTo string `json:"moved_to,omitempty"`
 }
 

@@ -106,6 +106,8 @@ type meteredBucket struct {
 	metrics *Metrics
 }
 
+func (b meteredBucket) Endpoint() string { return bucket.Endpoint(b.inner) }
+
 func (b meteredBucket) Get(ctx context.Context, name string) ([]byte, string, error) {
 	end := b.metrics.get.begin(ctx)
 	data, etag, err := b.inner.Get(ctx, name)

@@ -131,7 +131,7 @@ func (c *cluster) run(ctx context.Context) error {
 		return err
 	}
 	// Dir may have been copied, with the nodes' disks in it. Each command does nothing unless it is needed.
-	for _, command := range [][]string{append([]string{"init"}, c.keyFlag()...), {"adopt"}} {
+	for _, command := range [][]string{append([]string{"init"}, c.keyFlag()...), {"adopt", "--assume-no-original", "--skip-verify"}} {
 		if err := c.runOnBucket(ctx, command); err != nil {
 			return err
 		}

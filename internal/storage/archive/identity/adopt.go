@@ -12,27 +12,49 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
-// ErrRunning says that a bucket cannot be adopted, because its head moves.
-var ErrRunning = errors.New("the head is still being written, so nothing was changed. If objects are still being copied here, stop the original and finish the copy. " +
-	"If the cluster runs here, give every node the same bucket name and prefix; its leader mends its identity within about a minute")
+var (
+	// ErrRunning says that a bucket cannot be adopted, because its head moves.
+	ErrRunning = errors.New("the head is still being written, so nothing was changed. If objects are still being copied here, stop the original and finish the copy. " +
+		"If the cluster runs here, give every node the same bucket name and prefix; its leader mends its identity within about a minute")
+	// ErrOriginalInUse says that to adopt a copy would make two clusters of one, or leave writes behind.
+	ErrOriginalInUse = errors.New("nothing was changed. To move the cluster, stop it cleanly and copy it again. " +
+		"For a second cluster or an earlier state, use `cairn restore`. To give that original up, stop its nodes and delete it")
+	// ErrOriginalOpen says that the original could not be closed, and is not shown to be gone.
+	ErrOriginalOpen = errors.New("the copy was not adopted, since nodes could run on both. Give the original's URL as --from. " +
+		"If it is lost, or you keep every node off it yourself, give --assume-no-original")
 
-// ErrOriginalInUse says that to adopt a copy would make two clusters of one, or leave writes behind.
-var ErrOriginalInUse = errors.New("nothing was changed. To move the cluster, stop it and copy it again. " +
-	"For a second cluster or an earlier state, use `cairn restore`. To give that original up, stop its nodes and delete it")
+	errSameBucket = errors.New("it is the very bucket that is to be adopted")
+)
 
-var errSameBucket = errors.New("it cannot be told from the bucket that is to be adopted")
+// AdoptOptions are what the operator says.
+type AdoptOptions struct {
+	// From is the original's URL. If it is empty, the original is looked for in the copy's own store.
+	From string
+	// AssumeNoOriginal goes on without closing an original. One that is seen to be in use still stops the adoption.
+	AssumeNoOriginal bool
+	// Verify returns an error unless the copy is whole. It is called if there is no original to compare it with.
+	Verify func() error
+}
 
 // An Adoption is what Adopt has done.
 type Adoption struct {
-	Cluster uint64
-	Adopted bool   // the bucket was a copy
-	Closed  string // the original's location, if no node can start there now
+	Cluster  uint64
+	Adopted  bool   // the bucket was a copy
+	Admitted bool   // it was the home, at an endpoint that was new
+	Closed   string // the original's location, if no node can write there now
 }
 
-// Adopt makes a copy the cluster's home, under a new identity. It first closes the original, so that a node which
-// was left with the old URL starts no second cluster. If from is empty, it looks for the original in the copy's own store,
-// and goes on if it cannot close one. Nothing changes in a bucket that is no copy.
-func Adopt(ctx context.Context, a *archive.Archive, from string) (Adoption, error) {
+// An adoptee is the bucket that is to be the home, as it was before the original was looked at.
+type adoptee struct {
+	*archive.Archive
+	head     head.Version
+	identity storedIdentity
+	isCopy   bool // whatever the endpoint
+}
+
+// Adopt makes a copy the cluster's home, under a new identity. It first closes the original, so an interruption
+// leaves no home and never two. Nothing changes in a bucket that is no copy.
+func Adopt(ctx context.Context, a *archive.Archive, o AdoptOptions) (Adoption, error) {
 	v, err := a.CheckedHead(ctx)
 	switch {
 	case head.IsLoss(err):
@@ -43,116 +65,120 @@ func Adopt(ctx context.Context, a *archive.Archive, from string) (Adoption, erro
 		return Adoption{}, archive.ErrNoCluster
 	}
 	s, err := readIdentity(ctx, a, v.Cluster)
-	done := Adoption{Cluster: v.Cluster, Adopted: errors.Is(err, ErrCopy)}
-	original := from
-	if done.Adopted {
-		original, err = cmp.Or(from, homeInThisStore(a, s.Identity)), checkAtRest(ctx, a, v)
-	}
-	if err != nil {
+	c := &adoptee{a, v, s, errors.Is(err, ErrCopy)}
+	if err != nil && !c.isCopy {
 		return Adoption{}, err
 	}
-	if original != "" {
-		done.Closed, err = closeOriginal(ctx, a, original, &v.Head)
-		if errors.Is(err, ErrOriginalInUse) || err != nil && from != "" {
-			return Adoption{}, fmt.Errorf("the original, %s: %w", original, err)
-		} else if err != nil {
-			a.Options().Logger.Warn("cannot close the original", "url", original, "error", err)
-		}
+	done := Adoption{Cluster: v.Cluster, Adopted: c.isCopy || !s.knows(a) && !s.takesAnyEndpoint()}
+	if !done.Adopted && o.From == "" {
+		return done, nil
+	}
+
+	from, err := c.findOriginal(ctx, o.From)
+	switch {
+	case err != nil || from == nil:
+	case !from.isAdoptee:
+		done.Adopted = done.Adopted || from.identity.ID == s.ID // an exact clone
+		done.Closed, err = from.closeFor(ctx, c, done.Adopted)
+	case !done.Adopted:
+		return Adoption{}, fmt.Errorf("the original, %s: %w", location(from.Archive), errSameBucket)
+	case !c.isHome(from):
+		err = errors.New("this may be another store than the cluster's, or its identity is lost")
+	case !c.isCopy:
+		_, err = Ensure(ctx, a, v.Cluster)
+		return Adoption{Cluster: v.Cluster, Admitted: true}, err
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrOriginalInUse), errors.Is(err, ErrRunning), !done.Adopted, ctx.Err() != nil:
+		return Adoption{}, err
+	case !o.AssumeNoOriginal:
+		return Adoption{}, fmt.Errorf("%w. So %w", err, ErrOriginalOpen)
+	default:
+		a.Options().Logger.Warn("no original is closed", "error", err)
 	}
 	if !done.Adopted {
 		return done, nil
 	}
-	if err := putIdentity(ctx, a, v.Cluster, newIdentity(), s); err != nil {
-		return Adoption{}, err
-	}
-	_, err = Read(ctx, a, v.Cluster)
-	return done, err
-}
-
-// homeInThisStore returns the URL of the home that a copy's identity names, by the copy's own endpoint, or "" if it names no other.
-func homeInThisStore(a *archive.Archive, i head.Identity) string {
-	home := cmp.Or(i.MovedTo, i.Location)
-	if home == "" || home == location(a) {
-		return ""
-	}
-	if _, parameters, has := strings.Cut(a.Options().URL, "?"); has {
-		return home + "?" + parameters
-	}
-	return home
-}
-
-// closeOriginal has the bucket at url pass for a copy from now on, and returns its location. copied is a's head.
-func closeOriginal(ctx context.Context, a *archive.Archive, url string, copied *head.Head) (string, error) {
-	if a.Options().Open == nil {
-		return "", errors.ErrUnsupported
-	}
-	if url == a.Options().URL {
-		return "", errSameBucket
-	}
-	b, err := a.Options().Open(ctx, url)
-	if err != nil {
-		return "", err
-	}
-	original := archive.New(b, archive.Options{URL: url, WithoutData: true, Sleep: a.Options().Sleep})
-	if err := checkLeftFor(ctx, original, copied); err != nil {
-		return "", err
-	}
-	s, err := readIdentity(ctx, original, copied.Cluster)
-	if s.MovedTo != "" && s.MovedTo != location(a) {
-		return "", fmt.Errorf("the cluster has moved on to %s, which is now the original to give as --from, so %w", s.MovedTo, ErrOriginalInUse)
-	}
-	if errors.Is(err, ErrCopy) && (s.MovedTo != "" || location(original) != location(a)) {
-		return location(original), nil
-	}
-	if own, failed := Read(ctx, a, copied.Cluster); errors.Is(err, ErrCopy) || failed == nil && own == s.ID && location(original) == location(a) {
-		return "", errSameBucket
-	} else if err != nil {
-		return "", err
-	}
-	s.ID, s.MovedTo = cmp.Or(s.ID, newIdentity()), location(a)
-	err = original.Retry(ctx, func() error {
-		_, err := b.Put(ctx, identityName(copied.Cluster), s.Encode(), bucket.Condition{Absent: s.etag == "", ETag: s.etag})
-		return err
-	})
-	if errors.Is(err, bucket.ErrConditionFailed) { // which may answer a repeat of a put that had landed
-		if now, _ := getIdentity(ctx, original, copied.Cluster); now.Identity == s.Identity {
-			err = nil
-		} else {
-			err = fmt.Errorf("its identity has just been changed, so %w", ErrOriginalInUse)
+	if done.Closed == "" {
+		if err := checkAtRest(ctx, a, v); err != nil {
+			return Adoption{}, err
+		}
+		if err := o.Verify(); err != nil {
+			return Adoption{}, err
 		}
 	}
-	if err != nil {
-		return "", err
-	}
-	return location(original), nil
+	return done, c.makeHome(ctx)
 }
 
-// checkLeftFor returns an error unless a has the cluster of a copy's head, at rest, and nothing that the copy lacks.
-func checkLeftFor(ctx context.Context, a *archive.Archive, copied *head.Head) error {
-	v, err := a.ExistingHead(ctx)
-	if err != nil {
-		return err
+// home returns the location of the cluster's home, as far as c tells, or "".
+func (c *adoptee) home() string { return cmp.Or(c.identity.move().To, c.identity.Location) }
+
+// inHomeStore reports whether a is reached as that home was.
+func (c *adoptee) inHomeStore(a *archive.Archive) bool {
+	s := &c.identity
+	switch {
+	case scheme(c.home()) != scheme(location(a)):
+		return false
+	case s.head.Moved != head.Move{}:
+		return s.head.Moved.Endpoint == bucket.Endpoint(a.Bucket())
+	default:
+		return scheme(c.home()) == "file" || s.MovedTo == "" && s.knows(a)
 	}
-	if v.Cluster != copied.Cluster {
-		return fmt.Errorf("it holds another cluster, %x", v.Cluster)
-	}
-	if err := checkAtRest(ctx, a, v); errors.Is(err, ErrRunning) {
-		return fmt.Errorf("the cluster still runs there, so %w", ErrOriginalInUse)
-	} else if err != nil {
-		return err
-	}
-	// A quorum that cannot reach the bucket confirms writes while its head stands still.
-	if !v.Released && v.OutageLease() > 0 {
-		return fmt.Errorf("the cluster has not stopped cleanly there, and may be confirming writes without the bucket, so %w", ErrOriginalInUse)
-	}
-	if cmp.Or(cmp.Compare(v.Tip.Revision, copied.Tip.Revision), cmp.Compare(v.Tip.Index, copied.Tip.Index)) > 0 {
-		return fmt.Errorf("it has reached %v and the copy only %v, so %w", v.Tip, copied.Tip, ErrOriginalInUse)
-	}
-	return nil
 }
 
-// checkAtRest returns ErrRunning if a leader renews v's lease, as it does three times in each.
-// A new identity would cut a running cluster's clients off from every node that restarts.
+func scheme(url string) string {
+	scheme, _, _ := strings.Cut(url, ":")
+	return scheme
+}
+
+// isHome reports whether o has the name and the endpoint of that home.
+func (c *adoptee) isHome(o *original) bool {
+	return location(o.Archive) == c.home() && c.inHomeStore(o.Archive)
+}
+
+// findOriginal opens the bucket at url or, if that is empty, the home that c names, by c's own endpoint.
+// It returns nil if nothing is left where that home was, and no node can be writing without it.
+func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, error) {
+	if url != "" {
+		return c.openOriginal(ctx, url)
+	}
+	if url = c.home(); url == "" || url == location(c.Archive) {
+		return &original{Archive: c.Archive, isAdoptee: true}, nil
+	}
+	// Whoever can write to the bucket has chosen that URL, and must not choose where the operator's credentials go.
+	if scheme(url) != scheme(location(c.Archive)) || strings.Contains(url, "?") {
+		return nil, fmt.Errorf("the original, %q, is not in this store", url)
+	}
+	if _, parameters, has := strings.Cut(c.Options().URL, "?"); has {
+		url += "?" + parameters
+	}
+	o, err := c.openOriginal(ctx, url)
+	if gone := errors.Is(err, archive.ErrNoCluster) || errors.Is(err, bucket.ErrNoBucket); gone && c.inHomeStore(c.Archive) && c.head.OutageLease() == 0 {
+		return nil, nil
+	}
+	return o, err
+}
+
+// makeHome gives c a new identity, and opens its head if that was closed. Each put is over what was read
+// before the original was closed, so it fails if c has been closed for that original since.
+func (c *adoptee) makeHome(ctx context.Context) error {
+	if h := c.head.Head; h.Moved != (head.Move{}) {
+		h.Counter, h.Moved = h.Counter+1, head.Move{}
+		if err := putHead(ctx, c.Archive, &h, c.head.ETag); err != nil {
+			return err
+		}
+		c.identity.head = h
+	}
+	if err := putIdentity(ctx, c.Archive, c.head.Cluster, head.Identity{ID: newIdentity()}, c.identity); err != nil {
+		return err
+	}
+	_, err := Read(ctx, c.Archive, c.head.Cluster)
+	return err
+}
+
+// checkAtRest returns ErrRunning if a leader renews v's lease, as it does three times in each. A new identity would cut
+// a running cluster's clients off from every node that restarts. A leader that it misses has this very head, and makes no second history.
 func checkAtRest(ctx context.Context, a *archive.Archive, v head.Version) error {
 	if v.Released {
 		return nil

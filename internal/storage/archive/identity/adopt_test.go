@@ -3,6 +3,9 @@ package identity_test
 import (
 	"context"
 	"errors"
+	"maps"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -30,7 +34,7 @@ func (p places) open(url string) *archive.Archive {
 		if p[url] == nil {
 			return nil, bucket.ErrNoBucket
 		}
-		return repeatedPuts{p[url]}, nil
+		return reached{repeatedPuts{p[url]}, url}, nil
 	}
 	return Reopen(openAt(p[url], url), func(o *archive.Options) { o.Open = open })
 }
@@ -51,7 +55,7 @@ func TestAClusterHasOneHomeAfterAMoveAndAfterMovingBack(t *testing.T) {
 	} {
 		p := newHome(t).withCopies()
 		for _, move := range moves {
-			Must(Adopt(t.Context(), p.open(move.to), move.from))
+			Must(adopt(p.open(move.to), AdoptOptions{From: move.from}))
 			p.requireOnlyHome(t, move.to)
 		}
 	}
@@ -59,10 +63,10 @@ func TestAClusterHasOneHomeAfterAMoveAndAfterMovingBack(t *testing.T) {
 
 func TestAnOriginalInAnotherStoreCanBeClosedAfterwards(t *testing.T) {
 	p := newHome(t).withCopies()
-	if done := Must(Adopt(t.Context(), p.open(elsewhereURL), "")); !done.Adopted || done.Closed != "" {
+	if done := Must(adopt(p.open(elsewhereURL), AdoptOptions{AssumeNoOriginal: true})); !done.Adopted || done.Closed != "" {
 		t.Errorf("without its URL: %+v", done)
 	}
-	Must(Adopt(t.Context(), p.open(elsewhereURL), homeURL))
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: homeURL}))
 	p.requireOnlyHome(t, elsewhereURL)
 }
 
@@ -73,47 +77,187 @@ func TestAnEncryptedOriginalIsClosedWithoutItsKey(t *testing.T) {
 	v.Counter, v.Encryption = v.Counter+1, []head.KeyID{{1}}
 	Must(original.PutHead(t.Context(), v.Head, v.ETag))
 	p := h.withCopies()
-	Must(Adopt(t.Context(), Reopen(p.open(besideURL), func(o *archive.Options) { o.WithoutData = true }), ""))
+	Must(adopt(Reopen(p.open(besideURL), func(o *archive.Options) { o.WithoutData = true }), AdoptOptions{}))
 	if _, err := Read(t.Context(), original, homeCluster); !errors.Is(err, ErrCopy) {
 		t.Errorf("a node at the original gets %v", err)
 	}
 }
 
-func TestAnAdoptionThatWasInterruptedLeavesNoHomeAndCanBeRepeated(t *testing.T) {
+// A meddled bucket calls before ahead of each put of an object whose name has the prefix, and fails with its error.
+type meddled struct {
+	bucket.Bucket
+	prefix string
+	before func() error
+}
+
+func (b meddled) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	if strings.HasPrefix(name, b.prefix) {
+		if err := b.before(); err != nil {
+			return "", err
+		}
+	}
+	return b.Bucket.Put(ctx, name, data, cond)
+}
+
+// with returns p with a meddled bucket at url.
+func (p places) with(url, prefix string, before func() error) places {
+	p = maps.Clone(p)
+	p[url] = meddled{p[url], prefix, before}
+	return p
+}
+
+func deny() error { return bucket.ErrDenied }
+
+func TestAnAdoptionThatWasInterruptedLeavesNoHomeAndCanBeRepeatedOrUndone(t *testing.T) {
+	for _, interrupted := range []string{homeURL, besideURL} {
+		for _, home := range []string{homeURL, besideURL} {
+			p := newHome(t).withCopies()
+			if done, err := adopt(p.with(interrupted, objname.IdentityPrefix, deny).open(besideURL), AdoptOptions{}); err == nil {
+				t.Fatal(done)
+			}
+			p.requireOnlyHome(t, "nowhere")
+			Must(adopt(p.open(home), AdoptOptions{}))
+			p.requireOnlyHome(t, home)
+		}
+	}
+}
+
+func TestOfAMoveAndItsUndoingThatRaceOneFails(t *testing.T) {
 	p := newHome(t).withCopies()
-	a := p.open(besideURL)
-	Must(CloseOriginal(t.Context(), a, homeURL, new(Must(a.CurrentHead(t.Context())).Head)))
-	p.requireOnlyHome(t, "nowhere")
-	Must(Adopt(t.Context(), a, ""))
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	// The undoing has closed the new home, and is about to open the old one, when the move is run again.
+	racing := p.with(homeURL, objname.Head, sync.OnceValue(func() error {
+		Must(adopt(p.open(besideURL), AdoptOptions{From: homeURL}))
+		return nil
+	}))
+	if done, err := adopt(racing.open(homeURL), AdoptOptions{}); err == nil {
+		t.Error(done)
+	}
+	p.requireOnlyHome(t, besideURL)
+}
+
+func TestABidThatWasOnItsWayLosesToTheClosingOrStopsIt(t *testing.T) {
+	p := newHome(t).withCopies()
+	original := p.open(homeURL)
+	v := Must(original.CurrentHead(t.Context()))
+	bid := v.Head
+	bid.Counter++
+	lead(&bid)
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	if _, err := original.PutHead(t.Context(), bid, v.ETag); !errors.Is(err, bucket.ErrConditionFailed) {
+		t.Errorf("a bid after the closing: %v", err)
+	}
+
+	p = newHome(t).withCopies()
+	racing := p.with(homeURL, objname.Head, sync.OnceValue(func() error { amend(p.open(homeURL), lead); return nil }))
+	if _, err := adopt(racing.open(besideURL), AdoptOptions{AssumeNoOriginal: true}); !errors.Is(err, ErrOriginalInUse) {
+		t.Errorf("a bid just before it: %v", err)
+	}
+	p.requireOnlyHome(t, homeURL)
+}
+
+func TestAnOriginalStaysClosedThoughItsHeadIsPutBack(t *testing.T) {
+	p := newHome(t).withCopies()
+	open := Must(p.open(homeURL).CurrentHead(t.Context()))
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	Must(p[homeURL].Put(t.Context(), objname.Head, open.Encode(), bucket.Condition{}))
+	if _, err := Read(t.Context(), p.open(homeURL), homeCluster); !errors.Is(err, ErrMoved) {
+		t.Error(err)
+	}
+}
+
+func TestACopyIsNotAdoptedUnlessItsOriginalIsClosedOrGoneOrGivenUp(t *testing.T) {
+	const renamedURL = "s3://other/prod?endpoint=http://127.0.0.1:9001"
+	h := newHome(t)
+	p := h.withCopies()
+	p[renamedURL] = h.copyTo(h.newStore(), "")
+	for name, try := range map[string]struct {
+		a    *archive.Archive
+		from string
+	}{
+		"in another store, by the same name": {p.open(elsewhereURL), ""},
+		"in another store, by another name":  {p.open(renamedURL), ""},
+		"an original that is only read":      {p.with(homeURL, "", deny).open(besideURL), ""},
+		"from another copy":                  {p.open(besideURL), elsewhereURL},
+	} {
+		if _, err := adopt(try.a, AdoptOptions{From: try.from}); !errors.Is(err, ErrOriginalOpen) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	p.requireOnlyHome(t, homeURL)
+	delete(p, homeURL)
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	p.requireOnlyHome(t, besideURL)
+}
+
+func TestACopyIsNotAdoptedUnlessItIsWhole(t *testing.T) {
+	chunk := objname.Chunk(head.Chunk{Cluster: homeCluster})
+	for _, name := range []string{chunk, objname.Index(head.Index{Cluster: homeCluster}), objname.Meta(head.Snapshot{Cluster: homeCluster}), objname.Ledger} {
+		for _, copied := range []string{"", "dat", "dada", "data"} {
+			p := newHome(t).withCopies()
+			Must(p[homeURL].Put(t.Context(), name, []byte("data"), bucket.Condition{}))
+			if copied != "" {
+				Must(p[besideURL].Put(t.Context(), name, []byte(copied), bucket.Condition{}))
+			}
+			_, err := adopt(p.open(besideURL), AdoptOptions{AssumeNoOriginal: true})
+			if home := map[bool]string{true: besideURL, false: homeURL}[copied == "data"]; (err == nil) != (home == besideURL) {
+				t.Errorf("with %q in %s: %v", copied, name, err)
+			} else {
+				p.requireOnlyHome(t, home)
+			}
+		}
+	}
+	p, lacking := newHome(t).withCopies(), errors.New("an object is missing")
+	if _, err := Adopt(t.Context(), p.open(elsewhereURL), AdoptOptions{AssumeNoOriginal: true, Verify: func() error { return lacking }}); !errors.Is(err, lacking) {
+		t.Errorf("with no original to compare: %v", err)
+	}
+	p.requireOnlyHome(t, homeURL)
+}
+
+func TestABucketThatIsStillReachedByItsOldNameIsAdoptedAndNotClosed(t *testing.T) {
+	h := newHome(t)
+	p := places{homeURL: h.store, besideURL: h.store}
+	if done := Must(adopt(p.open(besideURL), AdoptOptions{})); !done.Adopted || done.Closed != "" {
+		t.Errorf("%+v", done)
+	}
 	p.requireOnlyHome(t, besideURL)
 }
 
 func TestASecondCopyIsNotAdoptedOnceTheClusterHasMovedToTheFirst(t *testing.T) {
-	p := newHome(t).withCopies()
-	Must(Adopt(t.Context(), p.open(elsewhereURL), homeURL))
-	if _, err := Adopt(t.Context(), p.open(besideURL), ""); !errors.Is(err, ErrOriginalInUse) {
-		t.Error(err)
+	const thirdURL = "s3://bucket/prod?endpoint=http://127.0.0.1:9002"
+	h := newHome(t)
+	p := h.withCopies()
+	p[thirdURL] = h.copyTo(h.newStore(), "")
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: homeURL}))
+	for url, from := range map[string]string{besideURL: "", thirdURL: homeURL} {
+		if _, err := adopt(p.open(url), AdoptOptions{From: from}); !errors.Is(err, ErrOriginalInUse) {
+			t.Error(url, err)
+		}
 	}
 	p.requireOnlyHome(t, elsewhereURL)
 }
 
-func TestACopyIsNotAdoptedWhileItsOriginalRunsOrIsAhead(t *testing.T) {
-	p := newHome(t).withCopies()
-	original, a := p.open(homeURL), p.open(besideURL)
-	write := func(ctx context.Context, _ time.Duration) error {
-		v := Must(original.CurrentHead(ctx))
-		v.Counter++
-		_, err := original.PutHead(ctx, v.Head, v.ETag)
-		return err
+func TestACopyIsNotAdoptedWhileItsOriginalHasALeaderOrIsAhead(t *testing.T) {
+	for name, change := range map[string]func(*head.Head){
+		"it runs":                lead,
+		"it has more writes":     func(h *head.Head) { h.Tip.Index, h.Tip.Revision = h.Tip.Index+1, h.Tip.Revision+1 },
+		"it has run and stopped": func(h *head.Head) { release(h); h.Epoch++ },
+	} {
+		p := newHome(t).withCopies()
+		amend(p.open(homeURL), change)
+		if _, err := adopt(p.open(besideURL), AdoptOptions{AssumeNoOriginal: true}); !errors.Is(err, ErrOriginalInUse) {
+			t.Errorf("%s: %v", name, err)
+		}
+		p.requireOnlyHome(t, homeURL)
 	}
-	a = Reopen(a, func(o *archive.Options) { o.Sleep = write })
-	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, ErrOriginalInUse) {
-		t.Errorf("while it runs: %v", err)
-	}
-	behind := Must(a.CurrentHead(t.Context())).Head
-	behind.Tip.Revision--
-	if _, err := CloseOriginal(t.Context(), p.open(besideURL), homeURL, &behind); !errors.Is(err, ErrOriginalInUse) {
-		t.Errorf("when it is ahead: %v", err)
+}
+
+func TestACopyIsNotAdoptedWhileItsOriginalsOnlyNodeMayBePausedOrCutOff(t *testing.T) {
+	h := newHome(t)
+	amend(openAt(h.store, homeURL), lead)
+	p := h.withCopies()
+	if _, err := adopt(p.open(besideURL), AdoptOptions{From: homeURL}); !errors.Is(err, ErrOriginalInUse) {
+		t.Error(err)
 	}
 	p.requireOnlyHome(t, homeURL)
 }
@@ -123,7 +267,7 @@ func TestNothingIsAdoptedOrClosedIfTheOriginalIsMistypedOrIsTheBucketItself(t *t
 	p := h.withCopies()
 	p["s3://bucket/empty"] = h.newStore()
 	for _, move := range [][2]string{{besideURL, "s3://typo"}, {besideURL, "s3://bucket/empty"}, {besideURL, besideURL}, {homeURL, homeURL}} {
-		if done, err := Adopt(t.Context(), p.open(move[0]), move[1]); err == nil {
+		if done, err := adopt(p.open(move[0]), AdoptOptions{From: move[1]}); err == nil {
 			t.Errorf("to %s from %s: %+v", move[0], move[1], done)
 		}
 	}
@@ -139,7 +283,7 @@ func TestACopyIsNotAdoptedWhileItsOriginalMayBeWritingWithoutTheBucket(t *testin
 	v.Voters = head.Voters{{Name: "a", Incarnation: 1}, {Name: "b", Incarnation: 2}}
 	Must(original.PutHead(t.Context(), v.Head, v.ETag))
 	p := h.withCopies()
-	if _, err := Adopt(t.Context(), p.open(besideURL), ""); !errors.Is(err, ErrOriginalInUse) {
+	if _, err := adopt(p.open(besideURL), AdoptOptions{}); !errors.Is(err, ErrOriginalInUse) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, homeURL)
@@ -148,9 +292,26 @@ func TestACopyIsNotAdoptedWhileItsOriginalMayBeWritingWithoutTheBucket(t *testin
 func TestALeaderDoesNotReopenAnOriginalThatWasClosed(t *testing.T) {
 	p := newHome(t).withCopies()
 	id := Must(Read(t.Context(), p.open(homeURL), homeCluster))
-	Must(Adopt(t.Context(), p.open(besideURL), ""))
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
 	if err := Mend(t.Context(), p.open(homeURL), homeCluster, id); !errors.Is(err, ErrCopy) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, besideURL)
+}
+
+func TestTheBucketDoesNotChooseTheEndpointAtWhichItsOriginalIsLookedFor(t *testing.T) {
+	for _, location := range []string{"s3://bucket/prod?endpoint=http://elsewhere&sse=", "gs://bucket/prod"} {
+		p := newHome(t).withCopies()
+		forged := head.Identity{ID: 1, Location: location}
+		Must(p[besideURL].Put(t.Context(), IdentityName(homeCluster), forged.Encode(), bucket.Condition{}))
+		a := Reopen(p.open(besideURL), func(o *archive.Options) {
+			o.Open = func(_ context.Context, url string) (bucket.Bucket, error) {
+				t.Errorf("%s is opened", url)
+				return nil, bucket.ErrDenied
+			}
+		})
+		if _, err := adopt(a, AdoptOptions{}); !errors.Is(err, ErrOriginalOpen) {
+			t.Error(err)
+		}
+	}
 }

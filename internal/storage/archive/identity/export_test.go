@@ -1,6 +1,3 @@
 package identity
 
-var (
-	CloseOriginal = closeOriginal
-	IdentityName  = identityName
-)
+var IdentityName = identityName

@@ -2,6 +2,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,17 +13,27 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// See head.Identity for how a copy is told. A prefix that was put back
-// from a backup is a copy too. Nothing here touches the head or a node's record, so no evidence of a
-// rollback is lost by adopting one.
+// See head.Identity for how a copy is told. A prefix that was put back from a backup is a copy too.
+// Nothing here touches a node's record or lowers the head, so no evidence of a rollback is lost by adopting one.
 
-// ErrCopy says that the cluster's objects are not those that it wrote, or not where it wrote them.
-var ErrCopy = errors.New("this is a copy of the cluster's bucket, or was put back from one")
+var (
+	// ErrCopy says that the cluster's objects are not those that it wrote, or not where it wrote them.
+	ErrCopy = errors.New("this is a copy of the cluster's bucket, or was put back from one")
+	// ErrMoved says that Adopt has closed this bucket, or the one that it is a copy of. It is also an ErrCopy.
+	ErrMoved error = notHome("the cluster has moved")
+)
+
+// A notHome is an ErrCopy in other words.
+type notHome string
+
+func (e notHome) Error() string { return string(e) }
+func (e notHome) Unwrap() error { return ErrCopy }
 
 func identityName(cluster uint64) string {
 	return objname.Folder(objname.IdentityPrefix, cluster) + "record"
@@ -37,23 +48,27 @@ func location(a *archive.Archive) string {
 	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
 }
 
-// Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy.
+// Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy if the bucket is not its home.
+// Unlike Admit it takes any endpoint.
 func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
 	s, err := readIdentity(ctx, a, cluster)
 	return s.ID, err
 }
 
-// Ensure is Read, but gives one to a cluster that has never had any.
+// Ensure is Read, but gives one to a cluster that has never had any. The caller vouches for its endpoint, which is noted.
 func Ensure(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
 	for {
 		s, err := readIdentity(ctx, a, cluster)
-		if err != nil {
-			return 0, err
-		}
-		if s.ID != 0 {
+		switch {
+		case err != nil:
+		case s.knows(a):
 			return s.ID, nil
+		case s.ID == 0:
+			err = putIdentity(ctx, a, cluster, head.Identity{ID: newIdentity()}, s)
+		default:
+			err = putRecord(ctx, a, cluster, s.withEndpoint(a, s.Identity), s)
 		}
-		if err := putIdentity(ctx, a, cluster, newIdentity(), s); err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -63,8 +78,8 @@ func Ensure(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, er
 // An original that Adopt has closed stays closed.
 func Mend(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	s, err := readIdentity(ctx, a, cluster)
-	if errors.Is(err, ErrCopy) && s.MovedTo == "" || err == nil && s.ID == 0 {
-		return putIdentity(ctx, a, cluster, id, s)
+	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) || err == nil && s.ID == 0 {
+		return putIdentity(ctx, a, cluster, head.Identity{ID: id, Endpoints: s.Endpoints, Since: s.Since}, s)
 	}
 	return err
 }
@@ -75,19 +90,27 @@ func newIdentity() uint64 { return max(rand.Uint64(), 1) }
 type storedIdentity struct {
 	head.Identity
 	etag string
+	head head.Head // as it was just before, or zero if it is missing or damaged
 }
+
+// move returns where the cluster has gone, or the zero Move.
+func (s *storedIdentity) move() head.Move { return cmp.Or(s.head.Moved, head.Move{To: s.MovedTo}) }
 
 // readIdentity returns what is stored, beside ErrCopy if that does not hold here.
 func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (storedIdentity, error) {
+	h, hadOne, err := getHead(ctx, a)
+	if err != nil {
+		return storedIdentity{}, err
+	}
 	s, err := getIdentity(ctx, a, cluster)
 	if err == nil && s.ID == 0 {
-		s, err = explainNoIdentity(ctx, a, cluster)
+		s, err = explainNoIdentity(ctx, a, cluster, hadOne)
+	}
+	if s.head = h; s.move().To != "" && (err == nil || errors.Is(err, ErrCopy)) {
+		return s, fmt.Errorf("%w to %s", ErrMoved, s.move().To)
 	}
 	if err != nil || s.ID == 0 {
 		return s, err
-	}
-	if s.MovedTo != "" {
-		return s, fmt.Errorf("%w: the cluster has moved to %s", ErrCopy, s.MovedTo)
 	}
 	if s.Location != location(a) {
 		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)
@@ -105,6 +128,22 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 
 // sameTime compares milliseconds. Of two endpoints of one store, or two of its versions, one may list whole seconds.
 func sameTime(x, y int64) bool { return x == y || min(x, y) == max(x, y)/1000*1000 }
+
+// getHead returns the head, and whether it shows that the cluster has had an identity: a node sees to one before it bids.
+// A head that is missing or damaged shows nothing, and is for the caller to find.
+func getHead(ctx context.Context, a *archive.Archive) (h head.Head, hadIdentity bool, err error) {
+	var data []byte
+	if err = a.Retry(ctx, func() (err error) {
+		data, _, err = a.Bucket().Get(ctx, objname.Head)
+		return err
+	}); err == nil {
+		h, err = head.Decode(data)
+	}
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, codec.ErrCorrupt) {
+		err = nil
+	}
+	return h, h.Holder != head.Member{} && head.HasFormat(data), err
+}
 
 func getIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (s storedIdentity, err error) {
 	var data []byte
@@ -124,10 +163,10 @@ func getIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (s sto
 	return s, nil
 }
 
-// explainNoIdentity follows a read that found none. The nodes' records tell a cluster that never had one from a copy that left it out.
-func explainNoIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (storedIdentity, error) {
+// explainNoIdentity follows a read that found none. The head and the nodes' records tell a cluster that never had one from a copy that left it out.
+func explainNoIdentity(ctx context.Context, a *archive.Archive, cluster uint64, hadOne bool) (storedIdentity, error) {
 	records, err := a.CurrentNodes(ctx, cluster)
-	if err != nil || !slices.ContainsFunc(records, func(n head.Node) bool { return n.Identity != 0 }) {
+	if err != nil || !hadOne && !slices.ContainsFunc(records, func(n head.Node) bool { return n.Identity != 0 }) {
 		return storedIdentity{}, err
 	}
 	s, err := getIdentity(ctx, a, cluster) // that node may have made it a moment ago
@@ -137,31 +176,20 @@ func explainNoIdentity(ctx context.Context, a *archive.Archive, cluster uint64) 
 	return s, err
 }
 
-// putIdentity writes a new anchor, and then a record that names it, unless the record is no longer old.
+// putIdentity writes a new anchor, and then next as a record that names it, unless the record is no longer old.
 // Of racing callers one succeeds and none fails, so they must read the result.
-func putIdentity(ctx context.Context, a *archive.Archive, cluster, id uint64, old storedIdentity) error {
-	// A failed condition may be the answer to a repeat of a put that had landed.
-	put := func(name string, data []byte, over string) error {
-		err := a.Retry(ctx, func() error {
-			_, err := a.Bucket().Put(ctx, name, data, bucket.Condition{Absent: over == "", ETag: over})
-			return err
-		})
-		if err != nil && !errors.Is(err, bucket.ErrConditionFailed) {
-			return fmt.Errorf("put %s: %w", name, err)
-		}
-		return nil
-	}
+func putIdentity(ctx context.Context, a *archive.Archive, cluster uint64, next head.Identity, old storedIdentity) error {
 	anchor := fmt.Sprintf("%sanchor.%016x", objname.Folder(objname.IdentityPrefix, cluster), rand.Uint64())
 	// Without the condition, a repeat that lands late would give it another time.
-	if err := put(anchor, []byte("Cairn tells this bucket from a copy by this object's time. Do not rewrite it.\n"), ""); err != nil {
+	if err := putOver(ctx, a, anchor, []byte("Cairn tells this bucket from a copy by this object's time. Do not rewrite it.\n"), ""); err != nil {
 		return err
 	}
 	modified, err := modified(ctx, a, anchor)
 	if err != nil {
 		return err
 	}
-	next := head.Identity{ID: id, Location: location(a), Anchor: anchor, Modified: modified.UnixMilli()}
-	if err := put(identityName(cluster), next.Encode(), old.etag); err != nil {
+	next.Location, next.Anchor, next.Modified = location(a), anchor, modified.UnixMilli()
+	if err := putRecord(ctx, a, cluster, old.withEndpoint(a, next), old); err != nil {
 		return err
 	}
 	current, err := getIdentity(ctx, a, cluster)
@@ -172,6 +200,23 @@ func putIdentity(ctx context.Context, a *archive.Archive, cluster, id uint64, ol
 		if unused != "" && unused != current.Anchor {
 			_ = a.Bucket().Delete(ctx, unused) // one that stays does no harm
 		}
+	}
+	return nil
+}
+
+func putRecord(ctx context.Context, a *archive.Archive, cluster uint64, next head.Identity, old storedIdentity) error {
+	return putOver(ctx, a, identityName(cluster), next.Encode(), old.etag)
+}
+
+// putOver replaces the object with that ETag or, if that is empty, makes one. A failed condition may be
+// the answer to a repeat of a put that had landed, so it is no error, and the caller must read the result.
+func putOver(ctx context.Context, a *archive.Archive, name string, data []byte, etag string) error {
+	err := a.Retry(ctx, func() error {
+		_, err := a.Bucket().Put(ctx, name, data, bucket.Condition{Absent: etag == "", ETag: etag})
+		return err
+	})
+	if err != nil && !errors.Is(err, bucket.ErrConditionFailed) {
+		return fmt.Errorf("put %s: %w", name, err)
 	}
 	return nil
 }

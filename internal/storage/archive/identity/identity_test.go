@@ -36,7 +36,7 @@ func newHome(t *testing.T) *home {
 	h := &home{T: t}
 	h.store = h.newStore()
 	a := openAt(h.store, homeURL)
-	_, err := bootstrap.Init(t.Context(), a, head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Replicas: 1, Quorum: 1})
+	_, err := bootstrap.Init(t.Context(), a, head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1})
 	h.check(err)
 	h.identity, err = Read(t.Context(), a, homeCluster)
 	if h.check(err); h.identity == 0 {
@@ -57,8 +57,37 @@ func (h *home) newStore() *memory.Bucket {
 	return memory.New(func() time.Time { return time.UnixMilli(h.clock.Add(1)) })
 }
 
+// reached is a bucket at the endpoint of a URL.
+type reached struct {
+	bucket.Bucket
+	url string
+}
+
+func (b reached) Endpoint() string {
+	_, endpoint, _ := strings.Cut(b.url, "?endpoint=http://")
+	return endpoint
+}
+
+// amend puts a later head.
+func amend(a *archive.Archive, change func(*head.Head)) {
+	v := Must(a.CurrentHead(context.Background()))
+	v.Counter++
+	change(&v.Head)
+	Must(a.PutHead(context.Background(), v.Head, v.ETag))
+}
+
+func lead(h *head.Head)    { h.Holder, h.Released = head.Member{Name: "a", Incarnation: 1}, false }
+func release(h *head.Head) { h.Holder, h.Released = head.Member{Name: "a", Incarnation: 1}, true }
+
+// adopt takes the copy to be whole.
+func adopt(a *archive.Archive, o AdoptOptions) (Adoption, error) {
+	o.Verify = func() error { return nil }
+	return Adopt(context.Background(), a, o)
+}
+
 func openAt(b bucket.Bucket, url string) *archive.Archive {
-	return archive.New(b, archive.Options{URL: url, Sleep: func(context.Context, time.Duration) error { return nil }})
+	none := func(context.Context, string) (bucket.Bucket, error) { return nil, bucket.ErrNoBucket }
+	return archive.New(reached{b, url}, archive.Options{URL: url, Open: none, Sleep: func(context.Context, time.Duration) error { return nil }})
 }
 
 // copyTo copies the objects one by one, but for those with leftOut in their names.
@@ -80,7 +109,7 @@ func TestABucketIsItselfByAnyEndpointAndAdoptingItChangesNothing(t *testing.T) {
 	h := newHome(t)
 	for _, url := range []string{homeURL, "s3://bucket/prod/", "s3://bucket/prod?endpoint=http://localhost:1&region=r"} {
 		a := openAt(h.store, url)
-		done, err := Adopt(t.Context(), a, "")
+		done, err := adopt(a, AdoptOptions{})
 		h.check(err)
 		if id, err := Read(t.Context(), a, homeCluster); done.Adopted || err != nil || id != h.identity {
 			t.Errorf("%s: adopted %v, identity %x, %v", url, done.Adopted, id, err)
@@ -106,11 +135,23 @@ func TestACopyIsRefusedUntilItIsAdoptedAndThenHasAnotherIdentity(t *testing.T) {
 		if _, err := Ensure(t.Context(), a, homeCluster); !errors.Is(err, ErrCopy) {
 			t.Errorf("%s: got %v", name, err)
 		}
-		done, err := Adopt(t.Context(), a, "")
+		done, err := adopt(a, AdoptOptions{AssumeNoOriginal: true})
 		h.check(err)
 		if id, err := Read(t.Context(), a, homeCluster); !done.Adopted || err != nil || id == h.identity || id == 0 {
 			t.Errorf("%s: adopted %v, identity %x, %v", name, done.Adopted, id, err)
 		}
+	}
+}
+
+func TestACopyThatWasCutOffAfterItsHeadIsRefused(t *testing.T) {
+	h := newHome(t)
+	amend(openAt(h.store, homeURL), release)
+	unfinished := h.newStore()
+	data, _, err := h.store.Get(t.Context(), objname.Head)
+	h.check(err)
+	Must(unfinished.Put(t.Context(), objname.Head, data, bucket.Condition{}))
+	if _, err := Ensure(t.Context(), openAt(unfinished, besideURL), homeCluster); !errors.Is(err, ErrCopy) {
+		t.Error(err)
 	}
 }
 
@@ -145,6 +186,7 @@ func TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated(t *tes
 func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
 	h := newHome(t)
 	a := openAt(h.copyTo(h.store, ""), homeURL)
+	amend(a, lead)
 	v, err := a.CurrentHead(t.Context())
 	h.check(err)
 	write := func(ctx context.Context, _ time.Duration) error {
@@ -153,12 +195,12 @@ func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
 		return err
 	}
 	a = Reopen(a, func(o *archive.Options) { o.Sleep = write })
-	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, ErrRunning) {
+	if _, err := adopt(a, AdoptOptions{}); !errors.Is(err, ErrRunning) {
 		t.Errorf("while it moves: %v", err)
 	}
 	v.Counter++
 	h.check(a.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a"}, Seen: v.Mark()}))
-	if _, err := Adopt(t.Context(), a, ""); !errors.Is(err, head.RolledBack) {
+	if _, err := adopt(a, AdoptOptions{}); !errors.Is(err, head.RolledBack) {
 		t.Errorf("rolled back: %v", err)
 	}
 	if _, err := Read(t.Context(), a, homeCluster); !errors.Is(err, ErrCopy) {

@@ -1,0 +1,92 @@
+package identity_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
+)
+
+const aliasURL = "s3://bucket/prod?endpoint=http://localhost:9000"
+
+// admits reports whether a node starts at a, if meanwhile happens between its two reads of the head.
+func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) bool {
+	t.Helper()
+	before := Must(a.CurrentHead(t.Context()))
+	for _, change := range meanwhile {
+		amend(a, change)
+	}
+	_, err := Admit(t.Context(), a, &before.Head)
+	if err != nil && !errors.Is(err, ErrCopy) {
+		t.Fatal(err)
+	}
+	return err == nil
+}
+
+func TestAnExactCloneAtAnotherEndpointIsRefusedUntilItIsAdopted(t *testing.T) {
+	h := newHome(t)
+	amend(openAt(h.store, homeURL), release)
+	p := places{homeURL: h.store, elsewhereURL: h.store.Clone()}
+	if admits(t, p.open(elsewhereURL)) {
+		t.Fatal("a node starts on the clone")
+	}
+	for name, change := range map[string]func(*head.Head){
+		"recovered":   func(h *head.Head) { h.Holder = head.Member{} },
+		"cloned anew": func(h *head.Head) { h.Written += time.Hour.Milliseconds() },
+	} {
+		if admits(t, openAt(h.store.Clone(), elsewhereURL), change) {
+			t.Errorf("a node starts once it is %s", name)
+		}
+	}
+	if _, err := adopt(p.open(elsewhereURL), AdoptOptions{}); !errors.Is(err, ErrOriginalOpen) {
+		t.Error(err)
+	}
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: homeURL}))
+	p.requireOnlyHome(t, elsewhereURL)
+	if Must(Read(t.Context(), p.open(elsewhereURL), homeCluster)) == h.identity {
+		t.Error("the clone has kept the original's identity")
+	}
+}
+
+func TestANewEndpointIsAdmittedForGoodOnceItIsShownToLeadToTheSameStore(t *testing.T) {
+	for name, show := range map[string]func(places) bool{
+		"by a leader's put": func(p places) bool { return admits(t, p.open(aliasURL), lead) },
+		"by the operator":   func(p places) bool { return Must(adopt(p.open(aliasURL), AdoptOptions{From: homeURL})).Admitted },
+	} {
+		h := newHome(t)
+		p := places{homeURL: h.store, aliasURL: h.store}
+		amend(p.open(homeURL), release)
+		if admits(t, p.open(aliasURL)) || !show(p) || !admits(t, p.open(aliasURL)) || !admits(t, p.open(homeURL)) {
+			t.Errorf("%s: it was admitted too soon, or not at all", name)
+		}
+		if Must(Read(t.Context(), p.open(aliasURL), homeCluster)) != h.identity {
+			t.Errorf("%s: the identity has changed", name)
+		}
+	}
+}
+
+func TestEveryNodeBringsItsEndpointToAClusterThatIsNewOrHasNotedNone(t *testing.T) {
+	fresh, upgraded := newHome(t), newHome(t)
+	amend(openAt(upgraded.store, homeURL), lead)
+	data, _, err := upgraded.store.Get(t.Context(), IdentityName(homeCluster))
+	upgraded.check(err)
+	earlier := Must(head.DecodeIdentity(data))
+	earlier.Endpoints, earlier.Since = nil, 0
+	Must(upgraded.store.Put(t.Context(), IdentityName(homeCluster), earlier.Encode(), bucket.Condition{}))
+	for _, h := range []*home{fresh, upgraded} {
+		for _, when := range []string{"before", "after"} {
+			if !admits(t, openAt(h.store, aliasURL)) || !admits(t, openAt(h.store, elsewhereURL)) {
+				t.Errorf("a node is refused %s the first takeover", when)
+			}
+			amend(openAt(h.store, homeURL), lead)
+		}
+		if admits(t, openAt(h.store, "s3://bucket/prod?endpoint=http://clone")) {
+			t.Error("any endpoint is still admitted")
+		}
+	}
+}
