@@ -4,9 +4,15 @@ package revisions
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -49,21 +55,20 @@ func give(l *head.Ledger, size int64) head.Block {
 	return head.Block{Start: start, End: l.Next}
 }
 
-// ownBlock returns the block of the history that has reached revision, and makes one if it has none.
+// ownBlock returns the block of the history that has reached revision. If it has none, it gets a large one where it is.
 func ownBlock(l *head.Ledger, revision int64) *head.Block {
 	if l.BlockOf(revision) == nil {
-		l.Own = append(l.Own, head.Block{Start: revision, End: revision})
-		withdraw(l)
+		l.Own = append(l.Own, head.Block{Start: revision, End: revision + largeBlock})
+		standApart(l)
 	}
 	return l.BlockOf(revision)
 }
 
-// withdraw is for a history that has nobody to ask. It takes a large block's worth
-// more where it is, and gives out blocks from a random place beyond that.
-func withdraw(l *head.Ledger) {
-	last := &l.Own[len(l.Own)-1]
-	last.End += largeBlock
-	l.Next = max(l.Next, last.End) + rand.Int64N(largeBlock)
+// standApart is for a history that has nobody to ask. It gives out blocks from a random place far beyond
+// all that it knows of. Its own block does not grow, since the next may be another's.
+func standApart(l *head.Ledger) {
+	last := l.Own[len(l.Own)-1]
+	l.Next = max(l.Next, last.End, last.Start+largeBlock) + rand.Int64N(largeBlock)
 	if !l.IsHome() { // or else its restores still come here
 		l.Family, l.Home = newFamily(), ""
 	}
@@ -88,7 +93,7 @@ func leaveRoom(l *head.Ledger, revision int64) *head.Block {
 // JumpPast gives this cluster a new block, beyond all that its history can have reached
 // after highest, and returns the jump to it.
 func JumpPast(ctx context.Context, a *archive.Archive, highest int64) (jump entry.Body, err error) {
-	err = claim(ctx, a, func(l *head.Ledger) {
+	_, err = claim(ctx, a, func(l *head.Ledger) {
 		old := leaveRoom(l, highest)
 		block := give(l, min(old.End-old.Start, largeBlock))
 		l.Own, jump.JumpTo = append(l.Own, block), block.Start
@@ -99,26 +104,37 @@ func JumpPast(ctx context.Context, a *archive.Archive, highest int64) (jump entr
 // JumpForFork gives a block to a restore, in to, of this cluster, which has reached highest.
 func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, highest int64) (entry.Body, error) {
 	var fork head.Ledger
-	if err := claim(ctx, a, func(l *head.Ledger) {
+	known, err := claim(ctx, a, func(l *head.Ledger) {
 		leaveRoom(l, highest)
 		block := give(l, smallBlock)
 		fork = head.Ledger{Family: l.Family, Home: cmp.Or(l.Home, a.Options().URL), Next: block.End, Own: []head.Block{block}}
-	}); ctx.Err() != nil {
-		return entry.Body{}, ctx.Err()
-	} else if err != nil {
-		a.Options().Logger.Warn("the source can only be read; "+byChance, "error", err)
-		start := unclaimed(max(fork.Next, highest))
+	})
+	switch {
+	case err == nil:
+	case isReadOnly(err), acceptsChance(ctx):
+		a.Options().Logger.Warn("the source's ledger cannot be written; "+byChance, "error", err)
 		fork = head.Ledger{}
-		ownBlock(&fork, start)
+		ownBlock(&fork, unclaimed(max(known, highest)))
+	case errors.Is(err, ErrUnclaimed):
+		return entry.Body{}, err
+	default:
+		return entry.Body{}, fmt.Errorf("%w in the source: %w", ErrUnclaimed, err)
 	}
 	return entry.Body{JumpTo: fork.Own[0].Start}, updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
-		if l.IsHome() && l.Family == fork.Family { // it has come back to the family's first prefix
-			l.Own, l.Files = fork.Own, head.Block{}
-		} else {
+		if l.Family != fork.Family {
 			*l = fork
+			return nil
 		}
+		// This is the family's first prefix, or another restore has been here, and may yet be the one whose head is put.
+		l.Own, l.Next, l.Files = append(l.Own, fork.Own[0]), max(l.Next, fork.Next), head.Block{}
+		slices.SortFunc(l.Own, func(x, y head.Block) int { return cmp.Compare(x.Start, y.Start) })
 		return nil
 	})
+}
+
+// isReadOnly reports whether a ledger has refused a put, as it would again.
+func isReadOnly(err error) bool {
+	return slices.ContainsFunc([]error{errors.ErrUnsupported, bucket.ErrDenied, fs.ErrPermission, syscall.EROFS}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // unclaimed returns a revision far beyond highest, for a history that no ledger will know of.
@@ -133,7 +149,7 @@ func FileRevision(ctx context.Context, a *archive.Archive, highest int64, readOn
 		l, _, _ := readLedger(ctx, a, a.Bucket()) // without it, highest is all that is known
 		return unclaimed(max(l.Next, highest))
 	}
-	if err := claim(ctx, a, func(l *head.Ledger) {
+	if known, err := claim(ctx, a, func(l *head.Ledger) {
 		own := leaveRoom(l, highest)
 		if size := max(smallBlock, sizeFor(own, highest)/10); l.Files.Start < own.End || l.Files.End-l.Files.Start < size/2 {
 			l.Files = give(l, size)
@@ -142,7 +158,7 @@ func FileRevision(ctx context.Context, a *archive.Archive, highest int64, readOn
 		l.Files.Start += fileStep
 	}); err != nil {
 		a.Options().Logger.Warn("a snapshot's revision could not be recorded; "+byChance, "error", err)
-		return unclaimed(max(revision, highest))
+		return unclaimed(max(known, highest))
 	}
 	return revision
 }
@@ -176,9 +192,11 @@ func (k *Keeper) Step(ctx context.Context, revision int64) error {
 	case revision < own.End-blockReserve:
 		k.safeUntil = own.End - blockReserve
 		return nil
+	case revision >= own.End-blockReserve/2: // the family's ledger has been out of reach for hours
+		ctx = AcceptChance(ctx)
 	}
 	var target int64
-	if err := claim(ctx, a, func(l *head.Ledger) { target = outgrow(l, revision) }); err != nil || target == 0 {
+	if _, err := claim(ctx, a, func(l *head.Ledger) { target = outgrow(l, revision) }); err != nil || target == 0 {
 		return err
 	}
 	a.Options().Logger.Warn("the cluster has used up its block of revisions, and jumps past those of its restores; watchers must list again", "from", revision, "to", target)

@@ -178,14 +178,15 @@ func TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows(t *tes
 	earlier := source.restore()
 	f.buckets[source.Options().URL].Intercept(func(verb, _ string) error {
 		if verb == "put" {
-			return errors.New("access denied")
+			return bucket.ErrDenied
 		}
 		return nil
 	})
 	if later := source.restore(); later.used.Start < earlier.used.End+LargeBlock {
 		t.Errorf("it starts at %d, and an earlier restore at %d", later.used.Start, earlier.used.Start)
 	}
-	// The earlier one has lost its home, and keeps its own descendants apart.
+	// The earlier one loses its home, and keeps its own descendants apart.
+	Must(0, source.Bucket().Delete(t.Context(), objname.Ledger))
 	for range 3 {
 		earlier.restore().write(LargeBlock)
 		earlier.write(LargeBlock)

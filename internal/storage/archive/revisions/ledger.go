@@ -1,6 +1,7 @@
 package revisions
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,16 +15,39 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
+// ErrUnclaimed says that a ledger could not be reached, and that the next attempt may get through.
+var ErrUnclaimed = errors.New("no revisions could be set aside")
+
+// errHomeGone says that a family has nobody left to ask.
+var errHomeGone = errors.New("its ledger is gone")
+
+type chanceKey struct{}
+
+// AcceptChance returns a context under which a history takes revisions at random, where it would otherwise get ErrUnclaimed.
+func AcceptChance(ctx context.Context) context.Context {
+	return context.WithValue(ctx, chanceKey{}, true)
+}
+
+func acceptsChance(ctx context.Context) bool {
+	return ctx.Value(chanceKey{}) != nil && ctx.Err() == nil
+}
+
 // readLedger returns the zero Ledger if there is none, or if it is damaged.
 func readLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket) (l head.Ledger, etag string, err error) {
-	var data []byte
-	err = a.Retry(ctx, func() (err error) {
-		data, etag, err = b.Get(ctx, objname.Ledger)
+	var earlier []byte
+	err = a.Retry(ctx, func() error {
+		data, tag, err := b.Get(ctx, objname.Ledger)
+		if err != nil {
+			return err
+		}
+		etag = tag
+		// A damaged one is replaced, so the fault must be the object's, and not the path's.
+		if l, err = head.DecodeLedger(data); err != nil && (earlier == nil || !bytes.Equal(data, earlier)) {
+			earlier = append([]byte{}, data...)
+			return errors.New("it came damaged")
+		}
 		return err
 	})
-	if err == nil {
-		l, err = head.DecodeLedger(data)
-	}
 	switch {
 	case errors.Is(err, codec.ErrCorrupt):
 		a.Options().Logger.Warn("the ledger of revisions is damaged, and counts as missing", "object", objname.Ledger, "error", err)
@@ -56,24 +80,29 @@ func updateLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket, chan
 	}
 }
 
-// claim calls take, perhaps several times, on this cluster's ledger with its family's Next. It
-// records what the last call did: first at the family's home, and then here.
-func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) error {
-	return updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
+// claim calls take, perhaps several times, on this cluster's ledger with its family's Next. It records what the
+// last call did: first at the family's home, and then here. Even if it fails, it returns the highest Next that it has seen.
+func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) (known int64, err error) {
+	err = updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
+		defer func() { known = max(known, l.Next) }()
 		if l.Family == 0 {
 			l.Family = newFamily()
 		}
 		if l.Home != "" {
-			err := claimAtHome(ctx, a, l, take)
-			if err == nil || ctx.Err() != nil {
-				return err
+			switch err := claimAtHome(ctx, a, l, take); {
+			case err == nil:
+				return nil
+			case errors.Is(err, errHomeGone), errors.Is(err, bucket.ErrNoBucket), acceptsChance(ctx):
+				a.Options().Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", l.Home, "error", err)
+				standApart(l)
+			default:
+				return fmt.Errorf("%w in %s, from which this cluster descends: %w", ErrUnclaimed, l.Home, err)
 			}
-			a.Options().Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", l.Home, "error", err)
-			withdraw(l)
 		}
 		take(l)
 		return nil
 	})
+	return known, err
 }
 
 // claimAtHome changes l only if it succeeds.
@@ -88,7 +117,7 @@ func claimAtHome(ctx context.Context, a *archive.Archive, l *head.Ledger, take f
 	var taken head.Ledger
 	if err := updateLedger(ctx, a, b, func(home *head.Ledger) error {
 		if home.Family != l.Family || home.Home != "" {
-			return errors.New("its ledger is gone")
+			return errHomeGone
 		}
 		taken = *l
 		taken.Own, taken.Next = slices.Clone(l.Own), max(l.Next, home.Next)

@@ -1,0 +1,18 @@
+# known-N3: One passing error let histories share revisions
+
+**Found by** a reading of the limits in docs/operate/revisions.md. The last two cases came from testers' readings of the code. Each was then shown by a test.
+
+| how it showed | fix |
+|---|---|
+| A restored cluster failed once to reach its family's ledger, and left the family for good. A restore whose source failed once chose at random. | The error is returned. A leader tries again, and a snapshot file changes no ledger. Only a ledger that is gone, `--accept-shared-revisions`, or hours of failures end the tie. |
+| A cluster that had left stretched its own block by 2 × 10^12, straight over its siblings'. | Its block stays as it is. At the end it jumps, to a random place far above. |
+| One read of a ledger that changed on the way had it replaced as damaged. | It is damaged only if two reads give the same bytes. |
+| Of two restores that raced into one prefix, the loser replaced the winner's block with its own. | A ledger of the same family keeps both. |
+
+**Cost.** `cairn restore` and `cairn recover` can fail where they warned. A restored cluster that may not write its family's ledger needs the flag to be recovered, and each of its snapshots waits five seconds for the refusal.
+
+**Still open: histories that can write no common object.** Two restores from one backup, or two imports of one file, leave no trace for each other. So the second run looks just like a first, and can only choose at random.
+A watcher is misled only if its revision is among those that the other cluster keeps. With two hours at 3,000 writes a second, and a choice among 10^13, that is about one move in 500,000, by arithmetic.
+A flag was weighed, and left out: every import and every restore from a backup would need it, and the operator has nothing better to choose. `TestRestoresOfASourceThatCanOnlyBeReadGetBlocksOfTheirOwn` is marked.
+
+**Tests.** errors_test.go in internal/storage/archive/revisions. `TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows` stood for a denial by any error, and for a lost ledger by a denial. It uses the real ones.
