@@ -601,3 +601,33 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [callers-2](bug-callers-2-a-balancer-that-repeats-a-put.md) Behind nginx, a sound store was called unsafe
 - [stores-L5](bug-stores-L5-one-404-from-gcs.md) One passing 404 on `gs://` ended a node that was starting
 - [stores-L6](bug-stores-L6-names-that-end-in-a-dot.md) On Azure, nodes whose names end in a dot never found each other
+- [bug](bug-a-missing-flag-shortens-the-retention.md) A restore, or a restart of all nodes, without `--retention` shortened it to two hours
+- [known-N18](bug-known-N18-the-imports-temporary-file.md) The import's temporary file was not encrypted
+- [known-N3](bug-known-N3-one-error-leaves-the-family.md) One passing error let histories share revisions
+- [known-N30](bug-known-N30-a-fence-that-went-up-late.md) A fence could go up after the switch was called off
+- [known-N4](bug-known-N4-adopt-can-leave-two-homes.md) `cairn adopt` could leave two live clusters
+- [known-N7](bug-known-N7-a-database-that-ends-in-zeros.md) A database whose end was zeros was imported
+- [known-N8](bug-known-N8-users-left-behind.md) A change to etcd's users could be left behind in silence
+- [known-N9](bug-known-N9-undo-brings-back-a-deleted-key.md) `cairn undo` brought back a key that was made and deleted meanwhile
+- [known-X10](bug-known-X10-an-exact-clone.md) Nodes served an exact clone of the store
+- [moving-H2](bug-moving-H2-the-revision-before-etcds-compaction.md) After a live import, `cairn undo` deleted a key that it should have put back
+- [moving-H3](bug-moving-H3-a-record-got-the-password.md) A record in the bucket was sent root's password and the data
+- [moving-H4](bug-moving-H4-a-forged-plain-backup.md) `cairn restore` with the key took forged data
+- [moving-H5](bug-moving-H5-entries-without-a-salt.md) An imported value could be worked out from the head
+- [moving-H6](bug-moving-H6-nodes-wrote-under-a-dropped-key.md) Nodes wrote new data under a key that was dropped
+- [moving-H7](bug-moving-H7-a-failed-member-ended-the-copy.md) The import exited when a member of etcd failed during the copy
+- [moving-H9](bug-moving-H9-a-cut-off-node-stalled-the-switch.md) One node that was cut off stalled the switch
+- [operator-G1](bug-operator-G1-a-backup-of-a-moved-cluster.md) After a move, the backup stopped growing and said that it was current
+- [operator-G10](bug-operator-G10-a-restore-makes-an-empty-cluster.md) `cairn restore` exited with 0 and an empty cluster
+- [operator-G12](bug-operator-G12-a-damaged-object-counted-as-copied.md) `cairn backup` reported a revision, and nothing could be restored
+- [operator-G13](bug-operator-G13-nodes-serve-an-unfinished-copy.md) Nodes served an unfinished copy with no `cairn adopt`
+- [operator-G3](bug-operator-G3-a-backup-that-lost-a-chunk.md) `cairn verify` passed a backup that had lost a chunk
+- [operator-G5](bug-operator-G5-undo-stops-for-good.md) `cairn undo` stopped for good at a value of over 2 MiB, or under a low `--max-txn-ops`
+- [operator-G6](bug-operator-G6-a-sound-backup-called-damaged.md) `cairn verify` called a sound backup damaged while old objects expired
+- [operator-G7](bug-operator-G7-undo-goes-by-a-checksum.md) `cairn undo` left a changed value that had the old one's checksum
+- [operator-G8](bug-operator-G8-a-time-that-a-copy-does-not-reach.md) `restore --time` and `undo --time` gave an older state for a time that a copy does not reach
+- [operator-G9](bug-operator-G9-a-backup-takes-a-second-history.md) A nightly backup took a second history, and then expired the first
+- [reports-U1](bug-reports-U1-etcd-3.5-wrote-again.md) etcd 3.5 confirmed deletions after the switch
+- [stores-L2, operator-G2](bug-stores-L2-adopt-takes-a-copy-that-lacks-objects.md) `cairn adopt` took a copy that lacked objects, and closed the sound original
+- [stores-L3, operator-G4](bug-stores-L3-a-closed-original-goes-on-serving.md) An original that `cairn adopt` had closed went on confirming writes
+- [stores-L8](bug-stores-L8-adopt-closes-the-bucket-that-it-adopts.md) `cairn adopt` closed the very directory that it was to adopt
