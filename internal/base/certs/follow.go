@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 )
@@ -75,6 +76,9 @@ func (f *Followed[T]) load() (*T, error) {
 // FollowPair follows a certificate and its key, in PEM. Errors and log lines name the flags.
 func FollowPair(flags, certFile, keyFile string, logger *slog.Logger) (*Followed[tls.Certificate], error) {
 	return follow(flags, logger, func(contents [][]byte) (*tls.Certificate, error) {
+		if _, err := certificatesIn(contents[0]); err != nil {
+			return nil, fmt.Errorf("%s: %w", certFile, err)
+		}
 		pair, err := tls.X509KeyPair(withoutBOM(contents[0]), withoutBOM(contents[1]))
 		return &pair, err
 	}, certFile, keyFile)
@@ -89,12 +93,13 @@ type CAs struct {
 // FollowCAs follows a PEM file, which must hold some certificates.
 func FollowCAs(flag, path string, logger *slog.Logger) (*Followed[CAs], error) {
 	return follow(flag, logger, func(contents [][]byte) (*CAs, error) {
-		cas := &CAs{Pool: x509.NewCertPool()}
-		for _, der := range pemBlocks(contents[0]) {
-			if ca, err := x509.ParseCertificate(der); err == nil {
-				cas.Pool.AddCert(ca)
-				cas.all = append(cas.all, ca)
-			}
+		all, err := certificatesIn(contents[0])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		cas := &CAs{Pool: x509.NewCertPool(), all: all}
+		for _, ca := range all {
+			cas.Pool.AddCert(ca)
 		}
 		if cas.all == nil {
 			return nil, fmt.Errorf("no certificate in %s, which must be PEM", path)
@@ -103,11 +108,32 @@ func FollowCAs(flag, path string, logger *slog.Logger) (*Followed[CAs], error) {
 	}, path)
 }
 
-func pemBlocks(text []byte) (blocks [][]byte) {
-	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
-		blocks = append(blocks, block.Bytes)
+// certificatesIn fails if any is damaged. To pass over one would shut out all who depend on it.
+func certificatesIn(text []byte) (all []*x509.Certificate, _ error) {
+	blocks, err := pemBlocks(text)
+	for i, block := range blocks {
+		switch c, err := x509.ParseCertificate(block.Bytes); {
+		case err == nil:
+			all = append(all, c)
+		case block.Type == "CERTIFICATE":
+			return nil, fmt.Errorf("PEM block %d: %w", i+1, err)
+		}
 	}
-	return blocks
+	return all, err
+}
+
+// These find the first and the last line of each block that is not commented out.
+var pemBegin, pemEnd = regexp.MustCompile(`(?m)^[^#\n]*-BEGIN`), regexp.MustCompile(`(?m)^[^#\n]*-----END`)
+
+// pemBlocks fails where package pem would skip a block in silence.
+func pemBlocks(text []byte) (blocks []*pem.Block, _ error) {
+	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	if len(blocks) != max(len(pemBegin.FindAll(text, -1)), len(pemEnd.FindAll(text, -1))) {
+		return nil, errors.New("a PEM block is indented, damaged or cut short")
+	}
+	return blocks, nil
 }
 
 // withoutBOM drops the marks that Windows puts before text. Package pem skips a block that follows one.

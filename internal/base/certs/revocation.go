@@ -37,16 +37,19 @@ var pemAndComments = regexp.MustCompile(`(?ms)(^Certificate Revocation List[^\x0
 
 // parseRevocations reads lists in PEM or DER. It fails unless it can read them all.
 func parseRevocations(der []byte) (all revocations, err error) {
-	if marked := max(bytes.Count(der, []byte("-BEGIN")), bytes.Count(der, []byte("-----END"))); marked > 0 {
-		blocks := pemBlocks(der)
-		if len(blocks) != marked {
-			return nil, errors.New("a PEM block is indented, damaged or cut short")
-		}
+	blocks, err := pemBlocks(der)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) > 0 {
 		if rest := bytes.TrimSpace(pemAndComments.ReplaceAll(withoutBOM(der), nil)); len(rest) > 0 {
 			return nil, fmt.Errorf("beside its PEM it has %d other bytes, which may be a list in another form: "+
 				"convert that with `openssl crl`, and begin any comment with #", len(rest))
 		}
-		der = slices.Concat(blocks...)
+		der = nil
+		for _, block := range blocks {
+			der = append(der, block.Bytes...)
+		}
 	}
 	for len(der) > 0 || all == nil {
 		l := &list{serials: map[string]bool{}}
