@@ -356,3 +356,19 @@ func TestAJSONStreamThatHasBeenChargedForIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAJSONStreamMayIdleBeforeItsFirstRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes longer than grpcserver.StallTimeout")
+	}
+	t.Parallel()
+	f := serve(t)
+	body, more := io.Pipe()
+	defer more.Close()
+	time.AfterFunc(grpcserver.StallTimeout+time.Second, func() { io.WriteString(more, watchOfA) })
+	response := must(http.Post("http://"+f.address+"/v3/watch", "application/json", body))
+	defer response.Body.Close()
+	if line, err := bufio.NewReader(response.Body).ReadString('\n'); !strings.Contains(line, `"created":true`) {
+		t.Errorf("got %s, %v", line, err)
+	}
+}

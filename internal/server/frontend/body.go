@@ -48,7 +48,7 @@ type gatewayBody struct {
 	decoded int  // what of that has been passed on
 	peak    int  // the most that has waited to be, which the decoder keeps room for
 	due     int  // what must have arrived by the read deadline; 0 if there is none
-	idle    bool // it is a stream, between two messages
+	idle    bool // it is a stream, before a message
 	atEnd   bool // the socket's deadline is now net/http's again
 	called  bool // it is no stream, and its request is whole, so the call is made whatever follows
 
@@ -284,7 +284,7 @@ func (c jsonCodec) NewDecoder(r io.Reader) runtime.Decoder {
 // decode tells a body where its messages begin, and has large ones wait for a core.
 func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 	b.decoded = int(messages.InputOffset())
-	b.idle = b.decoded > 0
+	b.idle = b.endStream != nil
 	messages.More() // waits for the message to begin
 	b.idle = false
 	var message json.RawMessage
