@@ -631,3 +631,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [stores-L2, operator-G2](bug-stores-L2-adopt-takes-a-copy-that-lacks-objects.md) `cairn adopt` took a copy that lacked objects, and closed the sound original
 - [stores-L3, operator-G4](bug-stores-L3-a-closed-original-goes-on-serving.md) An original that `cairn adopt` had closed went on confirming writes
 - [stores-L8](bug-stores-L8-adopt-closes-the-bucket-that-it-adopts.md) `cairn adopt` closed the very directory that it was to adopt
+- [callers-3](bug-callers-3-a-json-stream-that-begins-idle.md) A JSON stream was ended if its first request came after 10 s
+- [core-4](bug-core-4-one-damaged-certificate.md) A CA file with one damaged certificate was taken for good
+- [tools-1](bug-tools-1-a-read-only-node-saved-an-old-snapshot.md) A read-only node that had lost the bucket saved an old snapshot

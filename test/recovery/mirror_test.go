@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,6 +14,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -52,5 +55,31 @@ func TestAReadOnlyNodeThatHasYetToSeeARecoveryDoesNotCallItsRevisionsCompacted(t
 	}
 	if r := <-watcher.Watch(s.ctx, "new", clientv3.WithRev(revision+1e9)); r.CompactRevision == 0 {
 		t.Errorf("a watch from another history got %+v: %v", r, r.Err())
+	}
+}
+
+func TestAReadOnlyNodeSavesEveryConfirmedWriteOrNoSnapshot(t *testing.T) {
+	s := start(t, "--flush-interval", "1s")
+	mirror, err := s.AddNode("--read-only")
+	s.must(err)
+	defer mirror.Kill()
+	s.must(mirror.AwaitReady(s.ctx))
+	save := func() ([]byte, error) {
+		stream, err := clustertest.Client(t, mirror.ClientAddress).Snapshot(s.ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer stream.Close()
+		return io.ReadAll(stream)
+	}
+
+	s.put(s.leader, "confirmed just now", "")
+	if file, err := save(); err != nil || !bytes.Contains(file, []byte("confirmed just now")) {
+		t.Errorf("the file lacks the last write: %v", err)
+	}
+	s.must(s.Emulator().Set(s.ctx, emulator.Settings{Outage: "errors"}))
+	s.put(s.leader, "on the disks alone", "")
+	if _, err := save(); err == nil || !strings.Contains(err.Error(), "may lack confirmed writes") {
+		t.Errorf("in an outage: %v", err)
 	}
 }

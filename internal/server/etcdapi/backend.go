@@ -45,6 +45,8 @@ type Batcher interface {
 type Mirror interface {
 	// Refresh returns once the history has what the bucket held when it was called, or the head is found lost.
 	Refresh(ctx context.Context) error
+	// AwaitPresent returns once the history is shown to have every write that was confirmed before the call, and otherwise fails.
+	AwaitPresent(ctx context.Context) error
 }
 
 // A Halter is a Backend that halts if its bucket loses the head. If the objects are

@@ -31,6 +31,9 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return status.Error(codes.ResourceExhausted, "cairn: this node is already saving a snapshot")
 	}
 	defer s.snapshotting.Unlock()
+	if err := s.awaitPresentAtMirror(stream.Context()); err != nil {
+		return err
+	}
 	out := &snapshotSender{Server: s.Server, stream: stream}
 	defer out.discard()
 	for {
@@ -42,6 +45,22 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		}
 		out.discard()
 	}
+}
+
+// awaitPresentAtMirror stands in for the linearizable read that a read-only node cannot make.
+func (s *Server) awaitPresentAtMirror(ctx context.Context) error {
+	m, ok := s.backend.(Mirror)
+	if !ok {
+		return nil
+	}
+	if _, _, err := s.authorize(ctx, rootOnly); err != nil {
+		return err
+	}
+	if err := m.AwaitPresent(ctx); err != nil {
+		return status.Errorf(codes.FailedPrecondition, "cairn: this read-only node may lack confirmed writes: %v. "+
+			"To do without them, save the snapshot from a cluster that `cairn restore --accept-loss` has made", err)
+	}
+	return nil
 }
 
 // maySave judges the caller of a halted node by its remnant. What it has shown may have other users, or none.
