@@ -315,3 +315,25 @@ func TestTheBucketDoesNotChooseTheEndpointAtWhichItsOriginalIsLookedFor(t *testi
 		}
 	}
 }
+
+func TestAMoveThatIsRunAgainDoesNotReopenAHomeThatALaterMoveHasClosed(t *testing.T) {
+	p := newHome(t).withCopies()
+	Must(adopt(p.open(besideURL), AdoptOptions{From: homeURL}))
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: besideURL}))
+	if _, err := adopt(p.open(besideURL), AdoptOptions{From: homeURL}); !errors.Is(err, ErrOriginalInUse) {
+		t.Error(err)
+	}
+	p.requireOnlyHome(t, elsewhereURL)
+}
+
+func TestACopyOfAClosedOriginalIsNotAdoptedFromIt(t *testing.T) {
+	const thirdURL = "s3://bucket/third?endpoint=http://127.0.0.1:9000"
+	h := newHome(t)
+	p := h.withCopies()
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	p[thirdURL] = h.copyTo(h.newStore(), "")
+	if _, err := adopt(p.open(thirdURL), AdoptOptions{From: homeURL}); !errors.Is(err, ErrOriginalInUse) {
+		t.Error(err)
+	}
+	p.requireOnlyHome(t, besideURL)
+}

@@ -69,9 +69,14 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 		}
 	}()
 	move := head.Move{To: location(c.Archive), Endpoint: bucket.Endpoint(c.Bucket()), Attempt: rand.Uint64()}
-	switch earlier, ours, theirs := o.identity.move(), c.head.Tip, o.head.Tip; {
-	case earlier.To != "" && (earlier.To != move.To || earlier.Attempt != 0 && earlier.Endpoint != move.Endpoint):
-		return "", fmt.Errorf("the cluster has moved on to %s, which is now the original to give as --from, so %w", describe(earlier), ErrOriginalInUse)
+	movedOn := func(m head.Move) error {
+		return fmt.Errorf("the cluster has moved on to %s, which is now the original to give as --from, so %w", describe(m), ErrOriginalInUse)
+	}
+	switch ours, theirs := c.head.Tip, o.head.Tip; {
+	case o.identity.move().To != "" && !leadsTo(o.identity.move(), c.Archive):
+		return "", movedOn(o.identity.move())
+	case c.identity.move().To != "" && !leadsTo(c.identity.move(), o.Archive) && !leadsTo(c.identity.move(), c.Archive):
+		return "", movedOn(c.identity.move())
 	case !o.head.Released:
 		return "", fmt.Errorf("the cluster has not stopped cleanly there, and a node that is paused or cut off may go on confirming writes, so %w", ErrOriginalInUse)
 	case theirs.Revision > ours.Revision || theirs.Index > ours.Index:
@@ -90,6 +95,11 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	record := o.identity.Identity
 	record.ID, record.MovedTo = cmp.Or(record.ID, newIdentity()), move.To
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)
+}
+
+// leadsTo reports whether m names a. One that an earlier release wrote has no attempt, and no endpoint.
+func leadsTo(m head.Move, a *archive.Archive) bool {
+	return m.To == location(a) && (m.Attempt == 0 || m.Endpoint == bucket.Endpoint(a.Bucket()))
 }
 
 func describe(m head.Move) string {
