@@ -103,9 +103,16 @@ func JumpPast(ctx context.Context, a *archive.Archive, highest int64) (jump entr
 
 // JumpForFork gives a block to a restore, in to, of this cluster, which has reached highest.
 func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, highest int64) (entry.Body, error) {
+	found, _, err := readLedger(ctx, to, to.Bucket())
+	if err != nil {
+		return entry.Body{}, err
+	}
 	var fork head.Ledger
 	known, err := claim(ctx, a, func(l *head.Ledger) {
 		leaveRoom(l, highest)
+		if found.IsHome() && found.Family != l.Family {
+			l.Next = max(l.Next, found.Next+largeBlock)
+		}
 		block := give(l, smallBlock)
 		fork = head.Ledger{Family: l.Family, Home: cmp.Or(l.Home, a.Options().URL), Next: block.End, Own: []head.Block{block}}
 	})
@@ -114,20 +121,25 @@ func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, h
 	case isReadOnly(err), acceptsChance(ctx):
 		a.Options().Logger.Warn("the source's ledger cannot be written; "+byChance, "error", err)
 		fork = head.Ledger{}
-		ownBlock(&fork, unclaimed(max(known, highest)))
+		ownBlock(&fork, unclaimed(max(known, found.Next, highest)))
 	case errors.Is(err, ErrUnclaimed):
 		return entry.Body{}, err
 	default:
 		return entry.Body{}, fmt.Errorf("%w in the source: %w", ErrUnclaimed, err)
 	}
 	return entry.Body{JumpTo: fork.Own[0].Start}, updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
-		if l.Family != fork.Family {
+		otherFamily := l.Family != fork.Family
+		if otherFamily && !l.IsHome() {
 			*l = fork
 			return nil
 		}
-		// This is the family's first prefix, or another restore has been here, and may yet be the one whose head is put.
+		// This is a family's first prefix, or another restore has been here, and may yet be the one whose head is put.
 		l.Own, l.Next, l.Files = append(l.Own, fork.Own[0]), max(l.Next, fork.Next), head.Block{}
 		slices.SortFunc(l.Own, func(x, y head.Block) int { return cmp.Compare(x.Start, y.Start) })
+		if otherFamily && fork.Home != "" {
+			a.Options().Logger.Warn("the destination has another family's ledger, which the new cluster joins; " + byChance)
+			standApart(l)
+		}
 		return nil
 	})
 }

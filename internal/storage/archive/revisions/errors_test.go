@@ -111,6 +111,23 @@ func TestARestoreThatLosesTheRaceForAPrefixLeavesTheWinnerItsBlock(t *testing.T)
 	f.wantApart()
 }
 
+func TestARestoreFromOutsideAFamilyIntoItsFirstPrefixKeepsItWhole(t *testing.T) {
+	for _, refusal := range []error{nil, errors.ErrUnsupported} {
+		f := newTestFamily(t)
+		first, outsider := f.found(1), f.found(2e6)
+		members := []*relative{first.restore(), first.restore()}
+		family := first.ledger().Family
+		outsider.fail(refusal)
+		first.jump(0, Must(JumpForFork(t.Context(), outsider.Archive, first.Archive, outsider.used.End)).JumpTo)
+		for _, r := range append(members, first) {
+			if r.write(3 * SmallBlock); r.ledger().Family != family {
+				t.Errorf("with %v, a cluster has left the family", refusal)
+			}
+		}
+		f.wantApart()
+	}
+}
+
 // Nothing that the first restore does can be seen by the second.
 func TestRestoresOfASourceThatCanOnlyBeReadGetBlocksOfTheirOwn(t *testing.T) {
 	known.Bug(t, "N3", "one history used")
