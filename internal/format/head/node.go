@@ -46,6 +46,8 @@ type Node struct {
 	Saved entry.Position `json:"saved,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
+	// Holds is the last entry on the disk of a node that has left, which the bucket may lack.
+	Holds entry.Position `json:"holds,omitzero"`
 }
 
 // A NodeVersion is a record as the bucket stored it.

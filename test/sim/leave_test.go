@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+func TestALearnerThatHasLostItsLeaderLeavesOnlyOnceTheBucketHasItsLog(t *testing.T) {
+	tell(t, usualPlan(4, 3), func(w *world) {
+		w.runFor(3 * second)
+		voters, learner := w.votersAndLearner()
+		voters = append(voters, w.holder())
+		heal := bucketOutage(w, nil)
+		w.runFor(2 * second)
+		for _, n := range voters {
+			n.kill()
+		}
+		w.runFor(2 * second)
+		heal()
+		p := learner.process
+		last := p.replica.Status().Last
+		w.expect(last.Index > w.head.Tip.Index, "the learner has entries that the bucket lacks")
+		w.stopCleanly(learner)
+		w.expect(p.replica.Left(), "it has left")
+		w.expect(slices.ContainsFunc(w.savedLogs(), func(l head.SavedLog) bool { return l.Node == learner.name && l.Last == last }), "it has saved its log")
+		record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, learner.name)
+		w.expect(err == nil && record.Holds == last, "its record says where its log ends")
+		for _, n := range append(voters, learner) {
+			n.start()
+		}
+	})
+}
