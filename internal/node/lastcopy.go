@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -25,7 +26,8 @@ const (
 	// repairTimeout is how long a stopping node checks the bucket and waits for a repair. With drainTimeout
 	// and leaveTimeout it fits in the 40 s that the recipes in deploy/ allow.
 	repairTimeout = 10 * time.Second
-	// lastReadTimeout is how long the last nodes read the bucket, to find damage that no listing shows.
+	// lastReadTimeout is how long the last nodes read the bucket before they leave, to find damage that no listing shows
+	// while they can still repair it. They read the rest afterwards, so that a supervisor's kill finds the cluster at rest.
 	lastReadTimeout = 3 * time.Second
 	recheckInterval = 200 * time.Millisecond
 )
@@ -45,11 +47,19 @@ func (m *member) leave(ctx context.Context) error {
 	leaving, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	err := m.leaveVoters(leaving)
-	if err == nil && doubt != nil && m.findOtherCopy(leaving) == nil {
-		doubt = nil // the bucket has come back, or has been repaired
-	}
 	if err == nil {
 		m.leaveIdentity(leaving)
+	}
+	if err == nil && doubt != nil && !errors.Is(doubt, archive.ErrPartlyRead) {
+		// The bucket may have come back, or have been repaired.
+		if again := m.findOtherCopy(leaving); again == nil || !lost && errors.Is(again, archive.ErrPartlyRead) {
+			doubt = again
+		}
+	}
+	if err == nil && errors.Is(doubt, archive.ErrPartlyRead) {
+		if doubt = m.readWholeBucket(ctx); archive.IsDamage(doubt) {
+			doubt = m.saveLastCopy(ctx, doubt)
+		}
 	}
 	if doubt != nil {
 		doubt = fmt.Errorf("this node may have had the last copy of some data, so keep its disk: %w", doubt)
@@ -70,13 +80,14 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 		if ctx.Err() != nil && err != nil && doubt != nil {
 			return doubt // which says more than that time ran out
 		}
-		if err != nil && doubt == nil {
+		checked := err == nil || errors.Is(err, archive.ErrPartlyRead)
+		if !checked && doubt == nil {
 			m.logger.Warn("not stopping yet, since this node may have the last copy of some data", "error", err)
 		}
 		doubt = err
 		// Even if another node stays, this one may have what a repair needs.
 		repairing := m.bucketLacks() != nil || m.Status().Leading && m.archive.RewritesDue()
-		if doubt == nil && !repairing || m.Status().HeadLost != nil || wait.Sleep(ctx, recheckInterval) != nil {
+		if checked && !repairing || m.Status().HeadLost != nil || wait.Sleep(ctx, recheckInterval) != nil {
 			return doubt
 		}
 	}
@@ -97,12 +108,19 @@ func (m *member) findOtherCopy(ctx context.Context) error {
 		// The cluster goes on, so this machine may be about to be replaced. Only a read of every value shows that it can be.
 		return m.archive.CheckNow(ctx, repairTimeout-askTimeout)
 	}
-	err := m.archive.CheckNow(ctx, lastReadTimeout)
-	if errors.Is(err, archive.ErrPartlyRead) {
-		m.logger.Info("the bucket has every object, and those that there was time to read are sound; run `cairn verify` before you discard the disks")
-		return nil
+	return m.archive.CheckNow(ctx, lastReadTimeout)
+}
+
+// readWholeBucket returns nil once it has read all that holds the present state. That takes as long as it takes:
+// a read that stops moving fails by itself.
+func (m *member) readWholeBucket(ctx context.Context) error {
+	m.logger.Warn("not stopping yet, since this node may have the last copy of some data; reading the bucket to be sure of it")
+	for {
+		// An object is gone only if a leader has put a newer snapshot in its place.
+		if err := m.archive.CheckNow(ctx, math.MaxInt64); !errors.Is(err, archive.ErrGone) {
+			return err
+		}
 	}
-	return err
 }
 
 // bucketWasEmptied is for when the head cannot be read, and the data may have gone with it.

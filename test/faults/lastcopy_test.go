@@ -292,3 +292,30 @@ func TestNoNodeIsReadyWhileTheBucketLacksWhatNoSnapshotCanReplace(t *testing.T) 
 	q.stopAll()
 	q.requireAllInBucket()
 }
+
+func TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket(t *testing.T) {
+	parallel(t)
+	for _, rotten := range []bool{false, true} {
+		t.Run(fmt.Sprint("rotten: ", rotten), func(t *testing.T) {
+			q := beginQuiet(t, forgetful...)
+			for _, key := range []string{"a", "b", "c"} {
+				q.put(1<<20, key)
+			}
+			last := q.leader()
+			for _, n := range q.cluster.Others(last) {
+				q.must(n.Stop(q.patience()))
+			}
+			if rotten {
+				q.rot("c")
+			}
+			q.setBucket(func(s *emulator.Settings) { s.BytesPerSecond = 300_000 })
+			err := last.Stop(q.patience())
+			q.setBucket(func(*emulator.Settings) {})
+			if err == nil {
+				q.requireAllInBucket()
+			} else if saved, _ := filepath.Glob(filepath.Join(last.DataDir, "last-copy-*.db")); !rotten || len(saved) != 1 {
+				t.Errorf("it ended with %v, and saved %v", err, saved)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# known-N17: Every node exited with 0 while it had the only good copy
+
+**Found by** reading, and shown by an independent test of outages: one bad bit in 40 MB, a link of 4 MB a second, and a clean stop of all nodes.
+
+**Cause.** The last node read the bucket for 3 s, and took "partly read" for sound.
+
+**Fix.** It still reads for 3 s while it can repair. It then leaves the cluster, and reads all of the newest snapshot and the chunks after it. If it finds damage it saves its last copy, and exits with an error.
+
+**Weighed.** To save the last copy whenever 3 s are too short: every full stop of a large cluster would fail, and leave twice its data on each disk. To read everything before leaving: a supervisor's kill would make a crash of the stop.
+
+**Cost.** A stop of the last nodes takes as long as a download of the data, and each of them pays for one.
+
+**Left.** A node that is killed saves nothing, and rot can take a day to find while the cluster runs. Both need a snapshot on the local disk, or far more reading.
+
+**Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.
