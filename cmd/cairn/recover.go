@@ -36,7 +36,7 @@ func recoverCommand() *cobra.Command {
 	// This gains a cluster that runs again when the better way is closed. It is off because it drops confirmed writes that some disk
 	// or node may still have. Give it only when the way that the refusal names cannot be taken. The gain was not measured. See
 	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
-	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
+	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less, or writes that may be missing")
 	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")
 	// This saves waiting out --outage-lease, which takes hours. It is off because nodes that are only cut off would go on confirming
 	// writes that are then dropped. Give it once you have seen that they are stopped. See journal/460-the-outage-lease.md.

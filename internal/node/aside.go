@@ -22,14 +22,11 @@ import (
 // the bucket can look just the same, and then it may be all there is of confirmed writes. So a
 // node that starts first sets such entries aside, as a data directory inside its own.
 
-const (
-	asideDir = "set-aside"
-	// asideMax is how many are kept. A leader that crashes under load usually leaves one.
-	asideMax = 16
-)
+// Nothing that is set aside is ever deleted but by the operator.
+const asideDir = "set-aside"
 
-// guardLog sets aside the log's unflushed entries, with a backlog from before a recovery, unless the bucket's
-// history has them or goes on under the same leader. seen is the newest head that the disk knows of.
+// guardLog sets aside the log's unflushed entries, and the backlog, unless the bucket's history has them or goes on
+// under the same leader. seen is the newest head that the disk knows of.
 func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start, seen head.Mark) error {
 	base, entries := start.Base, start.Entries
 	for i, e := range start.Entries {
@@ -37,19 +34,19 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 			base, entries = e.Position, start.Entries[i+1:]
 		}
 	}
-	last, backlogGivenUp := start.Last(), false
-	if n := len(start.Spilled); n > 0 && start.Spilled[n-1].Last.Epoch < start.Head.Recovered {
-		last, backlogGivenUp = slices.MaxFunc([]entry.Position{last, start.Spilled[n-1].Last}, entry.Position.Compare), true
-	}
-	if len(entries) == 0 && !backlogGivenUp || last.Compare(seen.Tip) <= 0 || seen.SameLeader(&start.Head.Head) {
+	last := start.Last()
+	backlogAtRisk, err := p.displacesBacklog(ctx, &start.Head.Head, seen)
+	switch {
+	case err != nil:
+		return err
+	case backlogAtRisk:
+		last = slices.MaxFunc([]entry.Position{last, p.archive.Spilled().Tip}, entry.Position.Compare)
+	case len(entries) == 0 || last.Compare(seen.Tip) <= 0 || seen.SameLeader(&start.Head.Head):
 		return nil
-	}
-	var kinship archive.Kinship
-	if err := p.persist(ctx, func() (err error) {
-		kinship, err = p.archive.Kinship(ctx, start.Head.Manifest, last)
-		return err
-	}); err != nil || kinship == archive.OnHistory {
-		return err
+	default:
+		if kinship, err := p.kinship(ctx, start.Head.Manifest, last); err != nil || kinship == archive.OnHistory {
+			return err
+		}
 	}
 
 	dir, err := setAside(filepath.Join(p.DataDir, asideDir), fmt.Sprintf("%016x", uint64(last.Checksum)), func(dir string) error {
@@ -58,17 +55,18 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 		}
 		return writeMark(dir, seen)
 	})
-	if err == nil && backlogGivenUp {
-		err = moveBacklog(p.DataDir, dir)
+	if err == nil && backlogAtRisk {
+		err = p.spill.MoveTo(dir)
 	}
 	switch {
-	case err == nil && backlogGivenUp:
-		p.logger.Warn("set aside the backlog, which may hold confirmed writes that a recovery gave up; if --bucket is right, delete it to make room for the next outage", "dir", dir, "last", last)
+	case err == nil && backlogAtRisk:
+		p.logger.Warn("set aside the backlog, whose confirmed writes the bucket is not shown to hold; check --bucket, and if that is right, delete it to make room for the next outage", "dir", dir, "last", last)
+	case err == nil && start.Head.Recovered > last.Epoch:
+		p.logger.Warn("set aside the log's last entries, which may be confirmed writes that a recovery gave up", "dir", dir, "last", last)
 	case err == nil:
 		p.logger.Info("set aside the log's last entries, which the bucket lacks; they matter only if --bucket names a copy", "dir", dir, "last", last)
-	case start.Head.Recovered > last.Epoch:
-		return fmt.Errorf("a recovery has given up this node's last entries, and they cannot be set aside: %w. "+
-			"Make room or, if --bucket is right, empty the data directory", err)
+	case backlogAtRisk || start.Head.Recovered > last.Epoch:
+		return fmt.Errorf("the bucket may lack this node's last writes, and they cannot be set aside: %w. Check --bucket, and make room on the disk", err)
 	default:
 		// This is what any takeover leaves, and a full disk must not keep a node from following.
 		p.logger.Warn("cannot set aside the log's last entries, which the bucket lacks, so they go under logs/ there; they matter only if --bucket names a copy", "error", err)
@@ -81,12 +79,33 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 	return nil
 }
 
-// moveBacklog needs no room, which a disk with a backlog may not have.
-func moveBacklog(from, to string) error {
-	if err := os.Rename(filepath.Join(from, archive.SpillDir), filepath.Join(to, archive.SpillDir)); err != nil {
-		return err
+// displacesBacklog reports whether the node would give up spilled entries that h's history is not shown to hold. They are
+// committed, so a history that has others in their place is of another bucket, unless a recovery gave them up.
+func (p *deps) displacesBacklog(ctx context.Context, h *head.Head, seen head.Mark) (bool, error) {
+	spilled := p.archive.Spilled()
+	if len(spilled.Chunks) == 0 || spilled.Floor == h.Tip && spilled.Chunks[0].Cluster == h.Cluster {
+		return false, nil
 	}
-	return errors.Join(wal.OS.SyncDir(to), wal.OS.SyncDir(from))
+	longer, end := h.Manifest, spilled.Tip
+	if end.Index > h.Tip.Index {
+		longer, end = spilled, h.Tip
+	} else if seen.SameLeader(h) || end.Index <= seen.Tip.Index {
+		return false, nil
+	}
+	kinship, err := p.kinship(ctx, longer, end)
+	if err == nil && kinship == archive.OffHistory && h.Recovered <= spilled.Tip.Epoch {
+		err = fmt.Errorf("%w: its backlog has confirmed writes through revision %d, in whose place the bucket has others, and nothing has been changed. "+
+			"Check --bucket: either it names a copy, or this node last ran on one. See docs/operate/recovery.md", archive.ErrWrongBucket, spilled.Tip.Revision)
+	}
+	return kinship != archive.OnHistory, err
+}
+
+func (p *deps) kinship(ctx context.Context, m head.Manifest, at entry.Position) (kinship archive.Kinship, err error) {
+	err = p.persist(ctx, func() (err error) {
+		kinship, err = p.archive.Kinship(ctx, m, at)
+		return err
+	})
+	return kinship, err
 }
 
 // setAside has fill make a directory in parent, unless one with that id is there, and returns its path.
@@ -105,9 +124,6 @@ func setAside(parent, id string, fill func(dir string) error) (string, error) {
 	dir := filepath.Join(parent, time.Now().UTC().Format("20060102T150405Z.")+id)
 	if err := os.Rename(unfinished, dir); err != nil {
 		return "", err
-	}
-	for _, name := range older[:max(0, len(older)+1-asideMax)] {
-		_ = os.RemoveAll(filepath.Join(parent, name)) // if it stays, the next one tries again
 	}
 	return dir, wal.OS.SyncDir(parent)
 }

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,7 +11,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
@@ -35,5 +41,78 @@ func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
 	tails, err := rebuild.Tails(t.Context(), m.archive, &v.Head, logs)
 	if err != nil || len(tails) != 1 || tails[0].Last() != unflushed.Position {
 		t.Errorf("a recovery would find %v, %v", tails, err)
+	}
+}
+
+func TestNothingThatWasSetAsideIsDeleted(t *testing.T) {
+	parent := t.TempDir()
+	for i := range 40 {
+		if _, err := setAside(parent, fmt.Sprintf("%016x", i), func(dir string) error { return os.Mkdir(dir, 0o700) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept, _ := os.ReadDir(parent); len(kept) != 40 {
+		t.Errorf("%d are left", len(kept))
+	}
+}
+
+func TestAStartGivesUpOnlyABacklogThatTheBucketIsShownToHold(t *testing.T) {
+	branch := func(writes int) *archivetest.Leader {
+		other := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
+		other.Run(2, 10)
+		other.TakeOver()
+		other.Run(1, writes)
+		return other
+	}
+	for name, c := range map[string]struct {
+		bucket        func(*archivetest.Leader) *archivetest.Leader
+		want          error
+		inPlace, kept bool
+	}{
+		"another leader has flushed it": {bucket: func(l *archivetest.Leader) *archivetest.Leader {
+			l.TakeOver()
+			l.Flush()
+			return l
+		}},
+		"another leader has yet to": {inPlace: true, bucket: func(l *archivetest.Leader) *archivetest.Leader {
+			l.TakeOver()
+			return l
+		}},
+		"a copy ends inside it": {want: archive.ErrWrongBucket, inPlace: true, bucket: func(*archivetest.Leader) *archivetest.Leader { return branch(15) }},
+		"a copy has passed it":  {want: archive.ErrWrongBucket, inPlace: true, bucket: func(*archivetest.Leader) *archivetest.Leader { return branch(80) }},
+		"a copy has dropped that history": {kept: true, bucket: func(*archivetest.Leader) *archivetest.Leader {
+			other := branch(80)
+			other.Latest.Floor, other.Latest.Chunks = other.Latest.Tip, nil
+			return other
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
+			l.Run(2, 10)
+			p := &deps{Config: Config{DataDir: t.TempDir()}, logger: slog.New(slog.DiscardHandler)}
+			p.spill = archive.NewSpill(wal.OS, p.DataDir, nil)
+			seen, o := l.Latest.Mark(), l.Opts
+			log, _, err := p.spill.OpenLog(wal.Options{Cluster: l.Latest.Cluster}, seen)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer log.Close()
+			o.Spill = p.spill
+			l.Archive = archive.New(l.Bucket, o)
+			if err := errors.Join(l.Spill(), l.Spill(), l.Spill()); err != nil {
+				t.Fatal(err)
+			}
+			start := protocol.Start{Base: l.State().Position(), Spilled: p.spill.Chunks()}
+			given := c.bucket(l)
+			p.archive, start.Head = archive.New(given.Bucket, o), given.Latest
+			if err = p.guardLog(t.Context(), log, start, seen); err == nil {
+				p.spill.Resume(&start.Head.Head)
+			}
+			inPlace, _ := filepath.Glob(filepath.Join(p.DataDir, archive.SpillDir, "*"))
+			kept, _ := filepath.Glob(filepath.Join(p.DataDir, asideDir, "*", archive.SpillDir, "*"))
+			if !errors.Is(err, c.want) || (len(inPlace) == 3) != c.inPlace || (len(kept) == 3) != c.kept {
+				t.Errorf("got %v, with %d files in place and %d set aside", err, len(inPlace), len(kept))
+			}
+		})
 	}
 }

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"math"
+	"path/filepath"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/server/admin"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 const (
@@ -55,6 +57,18 @@ func (m *member) tendSpill() {
 	room := measureRoom(m.spill.Chunks(), spare-diskReserveBytes-2*m.limits().BacklogBytesMax, time.Now())
 	if old := m.room.Swap(&room); old == nil || old.Full != room.Full {
 		m.do(func() { m.replica.DiskFull = room.Full })
+	}
+}
+
+// trimRemains deletes what was kept of a damaged log, as far as the bucket holds it.
+func (m *member) trimRemains(ctx context.Context) {
+	passedBy, err := m.archive.TrimRemains(ctx, m.head.Load())
+	if len(passedBy) > 0 {
+		m.logger.Warn("the cluster has gone on without pieces of this node's damaged log, or keeps too little history to tell; delete them once you are content",
+			"dir", filepath.Join(m.DataDir, archive.RemainsDir), "files", len(passedBy))
+	}
+	if err != nil {
+		m.logger.Debug("cannot delete the flushed pieces of the damaged log", "error", err)
 	}
 }
 

@@ -21,6 +21,8 @@ type SavedLog struct {
 	Process entry.Incarnation `json:"process,string,omitempty"`
 	// Sealed says that the head was sound, and that the node sealed its epoch first.
 	Sealed bool `json:"sealed,omitempty"`
+	// Partial says that it is only a piece of a damaged log. Of Base, only the index is known.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Encode returns the description's stored form.

@@ -76,7 +76,7 @@ func checkDisk(k head.Mark, h *head.Head) error {
 		return err
 	}
 	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
-		"If it last ran on a copy of the bucket, start this node with another, empty one. Never empty one that has the bucket in it. If the whole bucket was put back, see docs/operate/recovery.md",
+		"Keep the directory. If it last ran on a copy of the bucket, start this node with another, empty one. If the whole bucket was put back, see docs/operate/recovery.md",
 		ErrWrongBucket, k.Epoch)
 }
 
@@ -158,7 +158,7 @@ func (e *Evidence) Marks() (marks []StoredMark) {
 // nodesHoldData reports whether some node may have writes that no object has. A
 // small cluster without voters keeps them all inside its head until it stops.
 func (e *Evidence) nodesHoldData() bool {
-	return len(e.Logs) > 0 || slices.ContainsFunc(e.Records, func(n head.Node) bool { return !n.Left })
+	return len(e.Logs) > 0 || slices.ContainsFunc(e.Records, func(n head.Node) bool { return !n.Left || n.Holds.Compare(n.Seen.Tip) > 0 })
 }
 
 // Clusters returns the ids of those that have any object in the bucket, in order.

@@ -24,7 +24,11 @@ const (
 
 // SavedLogName returns what the names of l's objects begin with.
 func SavedLogName(l head.SavedLog) string {
-	name := fmt.Sprintf("%s%s.%s", objname.Folder(objname.LogsPrefix, l.Seen.Cluster), l.Node, objname.Range(l.Base.Index+1, l.Last, l.Seen.Epoch))
+	name := objname.Folder(objname.LogsPrefix, l.Seen.Cluster) + l.Node
+	if l.Partial {
+		name += ".partial"
+	}
+	name += "." + objname.Range(l.Base.Index+1, l.Last, l.Seen.Epoch)
 	if l.Process != 0 {
 		name += fmt.Sprintf(".%016x", uint64(l.Process))
 	}
@@ -34,28 +38,45 @@ func SavedLogName(l head.SavedLog) string {
 	return name + "/"
 }
 
-// SaveLog puts a node's spill and log in the bucket, for a recovery. A log that is there
+// SaveLog puts a node's remains, spill and log in the bucket, for a recovery. A log that is there
 // already stays as it is: the process that first saved it knew the most.
 func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
-	name := SavedLogName(l)
 	a.sawSealed.CompareAndSwap(false, l.Sealed)
-	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
+	if found, err := a.hasLog(ctx, l); found || err != nil {
 		return err
 	}
 	if err := a.Retry(ctx, func() error { return a.checkTraced(ctx, l.Seen) }); err != nil {
 		return err
 	}
+	if err := a.saveRemains(ctx, l); err != nil {
+		return err
+	}
 	if err := a.saveSpilled(ctx, l.Seen); err != nil {
 		return err
 	}
+	return a.putLog(ctx, l, entries)
+}
+
+// hasLog reports whether the bucket has a sound description of l. It deletes a damaged one, which a recovery would pass over.
+func (a *Archive) hasLog(ctx context.Context, l head.SavedLog) (bool, error) {
+	name := SavedLogName(l) + savedDescription
+	data, err := a.getWithRetries(ctx, name)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if _, err := head.DecodeSavedLog(data); err == nil {
+		return true, nil
+	}
+	return false, a.Retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
+}
+
+func (a *Archive) putLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
+	name := SavedLogName(l)
 	var p packer
 	p.begin(a.opts.Keys, name+savedEntries, 0)
-	for _, e := range entries {
-		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= a.opts.BlockBytes {
-			p.endBlock()
-		}
-	}
-	p.endBlock()
+	p.packEntries(entries, a.opts.BlockBytes)
 	if err := a.putWithRetries(ctx, p.name, p.object); err != nil {
 		return err
 	}
@@ -66,6 +87,15 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 		return nil
 	}
 	return err
+}
+
+func (p *packer) packEntries(entries []*entry.Entry, blockBytes int) {
+	for _, e := range entries {
+		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= blockBytes {
+			p.endBlock()
+		}
+	}
+	p.endBlock()
 }
 
 // SavedLogs returns the descriptions of the saved logs, but for damaged ones.
@@ -117,7 +147,7 @@ func decodeSavedLog(l head.SavedLog, sections []section) (entries []*entry.Entry
 			if err != nil {
 				return nil, err
 			}
-			if !e.Follows(at) {
+			if unknown := l.Partial && len(entries) == 0; !unknown && !e.Follows(at) {
 				return nil, fmt.Errorf("%w: entry %v does not follow %v", codec.ErrCorrupt, e.Position, at)
 			}
 			entries, at = append(entries, e), e.Position

@@ -46,6 +46,9 @@ type Spill struct {
 	keys   *crypt.Ring
 	chunks atomic.Pointer[[]head.Chunk] // elements are never modified; each has a durable file
 
+	remains atomic.Pointer[[]piece] // see remains.go
+	broken  []string                // the files in which Load found a hole, until they join the remains
+
 	mu       sync.Mutex // is held while a file is written or deleted, and guards the rest
 	packer   packer
 	garbage  []string // the files to delete, oldest first
@@ -56,6 +59,7 @@ type Spill struct {
 func NewSpill(fs wal.FS, dataDir string, keys *crypt.Ring) *Spill {
 	s := &Spill{fs: fs, keys: keys, dir: filepath.Join(dataDir, SpillDir)}
 	s.set(nil)
+	s.remains.Store(new([]piece))
 	return s
 }
 
@@ -80,8 +84,8 @@ func isSpilled(object string) bool {
 	return ok && name.Kind == objname.ChunksPrefix && name.Writer == spillEpoch
 }
 
-// Load finds the chunks that an earlier process spilled, and checks every byte of them. It is
-// meant for wal.Options.Check. After an error the spill is empty.
+// Load finds the chunks that an earlier process spilled, and checks every byte of them. OpenLog
+// calls it. After an error the spill is empty.
 func (s *Spill) Load() error {
 	files, err := s.fs.List(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -89,13 +93,13 @@ func (s *Spill) Load() error {
 	} else if err != nil {
 		return err
 	}
-	s.garbage = slices.DeleteFunc(files, func(file string) bool { return !isSpilled(spilledObject(file)) })
-	if len(s.garbage) == 0 {
+	s.broken = slices.DeleteFunc(files, func(file string) bool { return !isSpilled(spilledObject(file)) })
+	if len(s.broken) == 0 {
 		return nil
 	}
 	var chunks []head.Chunk
-	for _, file := range s.garbage {
-		c, err := s.check(file)
+	for _, file := range s.broken {
+		c, err := s.check(s.dir, file)
 		if n := len(chunks); err == nil && n > 0 && chunks[n-1].Last != c.After {
 			err = fmt.Errorf("%w: it does not follow %v", codec.ErrCorrupt, chunks[n-1].Last)
 		}
@@ -108,13 +112,13 @@ func (s *Spill) Load() error {
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return err
 	}
-	s.garbage = nil
+	s.broken = nil
 	s.set(chunks)
 	return nil
 }
 
-func (s *Spill) check(file string) (head.Chunk, error) {
-	data, err := s.fs.ReadFile(filepath.Join(s.dir, file))
+func (s *Spill) check(dir, file string) (head.Chunk, error) {
+	data, err := s.fs.ReadFile(filepath.Join(dir, file))
 	if err != nil {
 		return head.Chunk{}, err
 	}
@@ -130,7 +134,7 @@ func (s *Spill) check(file string) (head.Chunk, error) {
 }
 
 // Resume keeps the loaded chunks that continue h's history, and returns them. It deletes the rest.
-// h must have passed the check for a rollback.
+// h must have passed the check for a rollback, and a spill that it may lack must have been moved away.
 func (s *Spill) Resume(h *head.Head) []head.Chunk {
 	through := h.Tip.Index
 	if kept := endingAfter(s.Chunks(), through); len(kept) > 0 {
@@ -141,6 +145,15 @@ func (s *Spill) Resume(h *head.Head) []head.Chunk {
 	}
 	_ = s.Trim(through) // the next write tries again, and reports a failure
 	return s.Chunks()
+}
+
+// MoveTo gives the spill to another data directory, before any write. That needs no room, which a disk with a backlog may not have.
+func (s *Spill) MoveTo(dataDir string) error {
+	if err := s.fs.Rename(s.dir, filepath.Join(dataDir, SpillDir)); err != nil {
+		return err
+	}
+	s.set(nil)
+	return errors.Join(s.fs.SyncDir(dataDir), s.fs.SyncDir(filepath.Dir(s.dir)))
 }
 
 func endingAfter(chunks []head.Chunk, index entry.Index) []head.Chunk {
@@ -229,24 +242,29 @@ func (s *Spill) write() error {
 			return err
 		}
 	}
-	draft := filepath.Join(s.dir, spillDraftName)
-	f, err := s.fs.Open(draft, true)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeInPieces(f, s.packer.object), f.Close()); err != nil {
-		_ = s.fs.Remove(draft) // only to give the log its room back
-		return err
-	}
 	s.doubtful = filepath.Join(s.dir, spillFile(s.packer.name))
-	if err := s.fs.Rename(draft, s.doubtful); err != nil {
-		return err
-	}
-	if err := s.fs.SyncDir(s.dir); err != nil {
+	if err := s.store(s.doubtful, s.packer.object); err != nil {
 		return err
 	}
 	s.doubtful = ""
 	return nil
+}
+
+// store makes a file, atomically and durably.
+func (s *Spill) store(path string, data []byte) error {
+	draft := filepath.Join(filepath.Dir(path), spillDraftName)
+	f, err := s.fs.Open(draft, true)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeInPieces(f, data), f.Close()); err != nil {
+		_ = s.fs.Remove(draft) // only to give the log its room back
+		return err
+	}
+	if err := s.fs.Rename(draft, path); err != nil {
+		return err
+	}
+	return s.fs.SyncDir(filepath.Dir(path))
 }
 
 func writeInPieces(f wal.File, data []byte) error {
@@ -266,6 +284,9 @@ func writeInPieces(f wal.File, data []byte) error {
 // read returns a range of a spilled chunk's object, or as much of it as the file has.
 func (s *Spill) read(object string, offset, bytes int64) ([]byte, error) {
 	data, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(object)), offset, bytes)
+	if errors.Is(err, fs.ErrNotExist) && len(*s.remains.Load()) > 0 {
+		data, err = s.fs.ReadRange(filepath.Join(s.remainsDir(), spillFile(object)), offset, bytes)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		name, _ := objname.Parse(object)
 		if chunks := s.Chunks(); len(chunks) == 0 || name.Last <= chunks[0].After.Index {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -137,26 +139,31 @@ func (r *restorer) replaySpilled(ctx context.Context) error {
 func (a *Archive) saveSpilled(ctx context.Context, seen head.Mark) error {
 	spilled := a.Spilled()
 	chunks := endingAfter(spilled.Chunks, seen.Tip.Index)
-	if len(chunks) == 0 {
+	if len(chunks) == 0 || chunks[len(chunks)-1].Last.Epoch < seen.Tip.Epoch { // the spill is from before a recovery
 		return nil
 	}
-	save := func(ctx context.Context, c head.Chunk) (struct{}, error) {
+	return pipeline(ctx, a, chunks, func(c head.Chunk) int64 { return 2 * c.Bytes }, func(ctx context.Context, c head.Chunk) (struct{}, error) {
 		if a.Spilled().Floor.Index > max(spilled.Floor.Index, seen.Tip.Index) {
 			return struct{}{}, ErrSpillTrimmed
 		}
-		after := c.After
-		if after.Index < seen.Tip.Index {
-			after = seen.Tip
-		}
-		return struct{}{}, a.Retry(ctx, func() error {
-			_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
-			return err
-		})
+		return struct{}{}, a.saveChunk(ctx, seen, c)
+	}, func(struct{}) error { return nil })
+}
+
+// saveChunk uploads the entries of a spilled chunk that follow seen's tip. It passes over a damaged
+// one, since another node may fill that hole, and a recovery refuses if none does.
+func (a *Archive) saveChunk(ctx context.Context, seen head.Mark, c head.Chunk) error {
+	after := c.After
+	if after.Index < seen.Tip.Index {
+		after = seen.Tip
 	}
-	if _, err := save(ctx, chunks[0]); errors.Is(err, errDiverged) {
-		return nil // the spill is from before a recovery
-	} else if err != nil {
+	err := a.Retry(ctx, func() error {
+		_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
 		return err
+	})
+	if errors.Is(err, errDiverged) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+		a.opts.Logger.Error("saving the backlog without one of its files", "error", err)
+		return nil
 	}
-	return pipeline(ctx, a, chunks[1:], func(c head.Chunk) int64 { return 2 * c.Bytes }, save, func(struct{}) error { return nil })
+	return err
 }

@@ -32,6 +32,9 @@ type Options struct {
 	// Check, if not nil, is called once the directory is locked. It checks the other files to which
 	// the log's entries have been moved. Damage that it reports counts as damage to the log.
 	Check func() error
+	// Salvage, if not nil, is given each run of entries that can be read of a damaged log, before that is emptied. It must
+	// store them durably, or else Open fails and changes nothing. cluster is 0 if the damage has hidden it.
+	Salvage func(cluster uint64, run []*entry.Entry) error
 	// OnlyCopy has Open fail with ErrDamaged, and change nothing, where it would empty a damaged log.
 	OnlyCopy bool
 	// Keys encrypt the log. If they do not go with the directory, Open fails with a crypt.Mismatch and changes nothing.
@@ -111,13 +114,18 @@ func (l *Log) open(o Options) (Contents, error) {
 			c.Entries, err = l.read(o)
 		}
 	}
-	if o.Check != nil && (err == nil || isDamage(err)) {
+	if o.Check != nil && (err == nil || IsDamage(err)) {
 		err = cmp.Or(o.Check(), err)
 	}
-	if isDamage(err) && o.OnlyCopy {
+	if IsDamage(err) && o.OnlyCopy {
 		return c, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if isDamage(err) {
+	} else if IsDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
+		if o.Salvage != nil {
+			if failure := l.salvage(names, o.Salvage); failure != nil {
+				return c, fmt.Errorf("%w (%w), and what is sound of it cannot be kept: %w", ErrDamaged, err, failure)
+			}
+		}
 		l.base, l.incarnations, l.segments = entry.Origin, nil, nil
 		l.setPositions(0, nil)
 	} else if err != nil {
@@ -151,8 +159,8 @@ func (l *Log) open(o Options) (Contents, error) {
 	return c, err
 }
 
-// isDamage is false for an error that says nothing of the data, such as a lack of permission. That must not destroy the log.
-func isDamage(err error) bool {
+// IsDamage is false for an error that says nothing of the data, such as a lack of permission. That must not destroy the log.
+func IsDamage(err error) bool {
 	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,6 +38,11 @@ const (
 )
 
 func isSegment(name string) bool { return isNumbered(name, segmentSuffix) }
+
+func segmentNumber(name string) (file uint64, ok bool) {
+	file, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	return file, err == nil && isSegment(name)
+}
 
 func isNumbered(name, suffix string) bool { return len(name) > 16 && name[16:] == suffix }
 

@@ -31,6 +31,8 @@ var (
 	ErrNeedless = errors.New("enough voters have their disks, so no recovery is needed, and nothing was changed")
 	// ErrLastCopy says that a recovery would destroy data that can still be saved.
 	ErrLastCopy = errors.New("running nodes may have the only copy of the data, so nothing was changed")
+	// ErrLoss says that a recovery may lose writes that the operator has not given up.
+	ErrLoss = errors.New("confirmed writes may be missing, so nothing was changed")
 	// ErrStale says that a plan no longer accounts for every node.
 	ErrStale = errors.New("since this plan was made, so nothing was changed: run the command again")
 )
@@ -41,7 +43,7 @@ type Options struct {
 	Cluster uint64
 	// GiveUp names the nodes that are gone for good. Any log that one has saved is used all the same.
 	GiveUp []string
-	// AcceptLoss goes on even where there seems to be a way that loses less. It gives up no node.
+	// AcceptLoss goes on even where there seems to be a way that loses less, or writes may be missing. It gives up no node.
 	AcceptLoss bool
 	// AssumeStopped does not wait for the outage lease of the nodes that are given up.
 	AssumeStopped bool
@@ -58,7 +60,7 @@ type Plan struct {
 	assumedStopped bool
 	roll           roll
 	choice
-	// If the head is not the newest, loss says why, and survivors stand in for it.
+	// If the head is not the newest, loss says why, and survivors stand in for it. Otherwise they tell only of a gap.
 	loss      error
 	survivors rebuild.Survivors
 }
@@ -82,7 +84,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	case loss == nil && len(v.Voters) == 0:
 		return nil, ErrNotNeeded
 	}
-	p := &Plan{archive: a, cluster: cluster, head: v, loss: loss, roll: roll{head: &v.Head, sound: loss == nil}}
+	p := &Plan{archive: a, cluster: cluster, head: v, loss: loss, roll: roll{head: &v.Head, sound: loss == nil, kept: v.Tip}}
 	o.Logger.Info("looking for the logs that the nodes have saved")
 	if err := p.roll.await(ctx, a, cluster); err != nil {
 		return nil, err
@@ -90,6 +92,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	if err := p.findHistory(ctx); err != nil {
 		return nil, err
 	}
+	p.roll.kept = p.kept.Last()
 	if err := checkUnmoved(ctx, a, v); err != nil {
 		return nil, err
 	}
@@ -97,6 +100,9 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 		return nil, err
 	}
 	if err := p.roll.checkGivenUp(o.GiveUp); err != nil {
+		return nil, err
+	}
+	if err := p.checkNoOtherLoss(); err != nil && !o.AcceptLoss {
 		return nil, err
 	}
 	if err := p.awaitOutageLease(ctx, o); err != nil {
@@ -116,6 +122,12 @@ func (p *Plan) findHistory(ctx context.Context) error {
 		p.backed.Manifest = m
 		tails, err := rebuild.Tails(ctx, p.archive, &p.backed.Head, p.roll.logs)
 		p.choice = choose(&p.backed.Head, tails)
+		for _, l := range p.roll.logs {
+			reached := slices.ContainsFunc(tails, func(t rebuild.Tail) bool { return t.Holds(l.Last) })
+			if !reached && l.Base.Index > m.Tip.Index && l.Last.Compare(p.kept.Last()) > 0 && l.Last.Compare(p.survivors.Lost.At) > 0 {
+				p.survivors.Lost, p.survivors.Stranded = rebuild.Trace{Object: archive.SavedLogName(l), At: l.Last}, true
+			}
+		}
 		return err
 	}
 	s, err := rebuild.FindSurvivors(ctx, p.archive, p.cluster, p.head)
@@ -140,6 +152,28 @@ func (p *Plan) adviceAfter(err error) (advice string) {
 
 // hasGap reports whether the bucket has a trace of entries to which nothing that survives leads.
 func (p *Plan) hasGap() bool { return p.survivors.Lost.Object != "" }
+
+// endIsProved reports whether some node shows that nothing was confirmed after what is kept.
+func (p *Plan) endIsProved() bool {
+	return slices.ContainsFunc(p.roll.logs, p.roll.isCurrent) ||
+		slices.ContainsFunc(p.roll.records, func(n head.Node) bool { return n.Left && n.Seen.Tip == p.kept.Last() })
+}
+
+// checkNoOtherLoss fails if confirmed writes may be lost besides those of the nodes that are given up.
+func (p *Plan) checkNoOtherLoss() error {
+	var why string
+	switch noneGivenUp := len(p.roll.unheard()) == 0; {
+	case p.survivors.Stranded || p.hasGap() && noneGivenUp:
+		why = fmt.Sprintf("%v, but nothing that survives leads there", p.survivors.Lost)
+	case noneGivenUp && !p.endIsProved():
+		why = "no node has shown that the history ends there"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w. A recovery would end at revision %d: %s.\n"+
+		"Put back any objects that were deleted, start every node that you still have with its disk, and run this again. If that cannot be done, give --accept-loss",
+		ErrLoss, p.kept.Last().Revision, why)
+}
 
 // checkNoBetterWay fails if there seems to be a way that loses less.
 func (p *Plan) checkNoBetterWay() error {

@@ -99,7 +99,7 @@ func (r *ruin) text(p *Plan, err error) string {
 	return p.String()
 }
 
-func TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything(t *testing.T) {
+func TestARebuildNeedsConsentToALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything(t *testing.T) {
 	eachRuin(t, map[string]func(*ruin){
 		"a chunk is newer than their logs": func(r *ruin) {
 			r.write(true)
@@ -119,7 +119,10 @@ func TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything(t *te
 			r.write(true)
 		},
 	}, func(r *ruin) {
-		if plan := r.text(r.givingUp(Options{})); !strings.Contains(plan, "LOST") || !strings.Contains(plan, "do that first") {
+		if _, err := r.survey(Options{}); !errors.Is(err, ErrLoss) && !errors.As(err, new(*UnheardError)) {
+			r.Errorf("without consent: %v", err)
+		}
+		if plan := r.text(r.givingUp(Options{AcceptLoss: true})); !strings.Contains(plan, "LOST") || !strings.Contains(plan, "do that first") {
 			r.Errorf("the plan has no warning:\n%s", plan)
 		}
 	})

@@ -38,6 +38,8 @@ type roll struct {
 	// If the head is not sound, objects is how far the chunks and snapshots reach, and epoch the latest in any log.
 	objects entry.Position
 	epoch   entry.Epoch
+	// kept is how far a recovery is known to reach. A node that has left with more on its disk is not accounted for.
+	kept entry.Position
 }
 
 func (r *roll) read(ctx context.Context, a *archive.Archive, cluster uint64) (err error) {
@@ -113,7 +115,7 @@ func (r *roll) unheard() []string {
 	return slices.DeleteFunc(r.names(), func(name string) bool {
 		n := r.record(name)
 		// A node that an earlier recovery gave up would have written its record before it took in anything more.
-		idle := n.Left || r.sound && n.Seen.Epoch < r.head.Recovered
+		idle := n.Left && (n.Holds.Compare(n.Seen.Tip) <= 0 || n.Holds.Compare(r.kept) <= 0) || r.sound && n.Seen.Epoch < r.head.Recovered
 		return idle && !(r.sound && r.head.Voters.Names(name)) ||
 			slices.ContainsFunc(r.logs, func(l head.SavedLog) bool { return l.Node == name && r.isCurrent(l) })
 	})
@@ -121,6 +123,9 @@ func (r *roll) unheard() []string {
 
 // isCurrent reports whether l has all that its node holds.
 func (r *roll) isCurrent(l head.SavedLog) bool {
+	if l.Partial {
+		return false
+	}
 	if r.sound {
 		// An empty node under a voter's name says nothing of that voter's disk.
 		voters := r.head.Voters
@@ -142,7 +147,7 @@ func (r *roll) vouches(l head.SavedLog) bool {
 }
 
 func (r *roll) sealedThisHead(l head.SavedLog) bool {
-	return l.Sealed && l.Seen.Counter == r.head.Counter && l.Seen.SameLeader(r.head)
+	return l.Sealed && !l.Partial && l.Seen.Counter == r.head.Counter && l.Seen.SameLeader(r.head)
 }
 
 func (r *roll) reachesObjects(l head.SavedLog) bool { return l.Last.Compare(r.objects) >= 0 }

@@ -42,6 +42,17 @@ func TestARecoveryNamesEveryNodeThatHasSavedNoCurrentLog(t *testing.T) {
 			r.seal("heard", 9)
 			want = []string{"a", "b", "c", "learner"}
 		},
+		"a learner that has left with entries that nobody else has saved": func(r *ruin) {
+			r.strand("a", "b", "c")
+			r.record("stopped", head.Node{Left: true, Holds: end(r.log)})
+			want = []string{"a", "b", "c", "stopped"}
+		},
+		"one whose entries another has saved": func(r *ruin) {
+			r.strand("a", "b", "c")
+			r.record("stopped", head.Node{Left: true, Holds: end(r.log)})
+			r.seal("c", voter)
+			want = []string{"a", "b"}
+		},
 		"an empty node under a voter's name": func(r *ruin) {
 			r.strand("a", "b", "c")
 			r.seal("b", 9)

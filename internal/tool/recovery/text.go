@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 )
 
@@ -50,6 +49,8 @@ func (p *Plan) describeSources(s *strings.Builder) {
 		switch {
 		case p.roll.isCurrent(l):
 			fmt.Fprintf(s, "  %s saved its log, which reaches revision %d\n", l.Node, l.Last.Revision)
+		case l.Partial:
+			fmt.Fprintf(s, "  %s saved a piece of a damaged log, which reaches revision %d\n", l.Node, l.Last.Revision)
 		case slices.Contains(unheard, l.Node):
 			fmt.Fprintf(s, "  %s saved a log that reaches revision %d, but may have run since, or on another disk\n", l.Node, l.Last.Revision)
 		}
@@ -72,11 +73,10 @@ func (p *Plan) describeLosses(s *strings.Builder) {
 		fmt.Fprintf(s, "%v, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", p.survivors.Lost)
 	}
 	const startThem = "If they can be started, do that first: each saves its log.\n"
-	leftAtTheEnd := slices.ContainsFunc(p.roll.records, func(n head.Node) bool { return n.Left && n.Seen.Tip == p.kept.Last() })
 	switch unheard := p.roll.unheard(); {
 	case len(unheard) > 0:
 		fmt.Fprintf(s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n%s", unheard, startThem)
-	case !slices.ContainsFunc(p.roll.logs, p.roll.isCurrent) && !leftAtTheEnd:
+	case !p.endIsProved():
 		s.WriteString("Any later write that only the nodes' disks hold is LOST, even if it was confirmed.\n" + startThem)
 	case p.hasGap(): // so it is not all
 	case p.loss == nil:

@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -16,7 +15,7 @@ const uncommittedChunksMax = 48
 // WithBacklog returns h's manifest, extended by the chunks that nodes have saved from their spills. These may be far
 // larger than memory. But they are committed, so a recovery has no choice to make among them, and need not read them.
 func WithBacklog(ctx context.Context, a *archive.Archive, h *head.Head, logs []head.SavedLog) (head.Manifest, error) {
-	endingAt, err := a.ChunksBeyond(ctx, h.Cluster, h.Tip)
+	endingAt, err := chunksBeyond(ctx, a, h)
 	if err != nil {
 		return head.Manifest{}, err
 	}
@@ -33,12 +32,6 @@ func WithBacklog(ctx context.Context, a *archive.Archive, h *head.Head, logs []h
 	for _, l := range logs {
 		if _, linked := endingAt[l.Base]; linked && l.Base.Index > committed.Index && l.Seen.Epoch >= h.Recovered {
 			committed = l.Base
-		}
-	}
-	for _, l := range logs {
-		if l.Sealed && l.Seen.Counter == h.Counter && l.Seen.SameLeader(h) && l.Base.Index > committed.Index {
-			return head.Manifest{}, fmt.Errorf("the log that %s saved goes on from revision %d, but no run of chunks leads there. "+
-				"Move %s out of the prefix, and restart that node, so that it saves both again", l.Node, l.Base.Revision, archive.SavedLogName(l))
 		}
 	}
 	return h.Extend(chain.To(endingAt, committed, h.Tip.Index)), nil

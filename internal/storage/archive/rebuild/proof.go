@@ -39,6 +39,8 @@ type Trace struct {
 
 	epoch     entry.Epoch // in which that was so
 	committed bool
+	hasData   bool // the object has entries or their state, and is not only a mark
+	isLog     bool
 }
 
 // traces returns all that there are, and the highest epoch that was won in this bucket.
@@ -48,27 +50,27 @@ func (b *rebuilder) traces(e archive.Evidence, objects []archive.DataObject) (tr
 		won = max(won, n.Seen.Epoch)
 	}
 	for _, k := range append(e.Marks(), archive.StoredMark{Mark: b.over.Mark(), Object: objname.Head}) {
-		traces = append(traces, Trace{k.Object, k.Tip, k.Epoch, true})
+		traces = append(traces, Trace{k.Object, k.Tip, k.Epoch, true, false, false})
 	}
 	for _, s := range b.snapshots {
-		traces = append(traces, Trace{objname.Snapshot(s), s.At, s.Epoch, true})
+		traces = append(traces, Trace{objname.Snapshot(s), s.At, s.Epoch, true, true, false})
 	}
 	for _, l := range b.Logs {
-		traces = append(traces, Trace{archive.SavedLogName(l), l.Last, l.Last.Epoch, false})
+		traces = append(traces, Trace{archive.SavedLogName(l), l.Last, l.Last.Epoch, false, true, true})
 		sawLeader := func(n head.Node) bool { return n.Seen.Epoch == l.Seen.Epoch && n.Seen.Holder == l.Seen.Holder }
 		if l.Seen.Awards(l.Last.Epoch) && slices.ContainsFunc(e.Records, sawLeader) {
 			won = max(won, l.Last.Epoch)
 		}
 	}
 	for end, c := range b.endingAt {
-		traces = append(traces, Trace{objname.Chunk(c), end, end.Epoch, false})
+		traces = append(traces, Trace{objname.Chunk(c), end, end.Epoch, false, true, false})
 		if c.Inline == "" && c.Epoch == end.Epoch { // a recovery uploads the entries of others
 			won = max(won, c.Epoch)
 		}
 	}
 	for _, o := range objects {
 		if o.Kind == objname.IndexesPrefix && o.Writer <= won { // and not left by an interrupted recovery
-			traces = append(traces, Trace{o.Name, entry.Position{Epoch: o.Writer, Index: o.Last, Checksum: o.Checksum}, o.Writer, true})
+			traces = append(traces, Trace{o.Name, entry.Position{Epoch: o.Writer, Index: o.Last, Checksum: o.Checksum}, o.Writer, true, true, false})
 		}
 	}
 	for i, t := range traces {
@@ -110,6 +112,12 @@ func (b *rebuilder) checkBranches(ctx context.Context, e archive.Evidence, objec
 			}
 		}
 	}
+	var named entry.Index // the furthest entry that is known to be committed
+	for _, t := range traces {
+		if t.committed && t.epoch >= recovered {
+			named = max(named, t.At.Index)
+		}
+	}
 	for _, t := range traces {
 		b.epoch, b.traced, b.highest = max(b.epoch, t.epoch), max(b.traced, t.epoch), max(b.highest, t.At.Revision)
 		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
@@ -117,6 +125,8 @@ func (b *rebuilder) checkBranches(ctx context.Context, e archive.Evidence, objec
 		}
 		if t.At.Index > b.Last.Index && t.At.Epoch >= b.Last.Epoch {
 			b.Lost = cmp.Or(b.Lost, t)
+			// A mark alone may tell of entries that only a lost head carried.
+			b.Stranded = b.Stranded || t.isLog || t.hasData && t.At.Index <= named
 			continue
 		}
 		switch on, err := b.holds(ctx, t.At); {

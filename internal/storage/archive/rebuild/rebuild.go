@@ -49,6 +49,8 @@ type Survivors struct {
 	LastWall int64
 	// Lost is the furthest trace of what comes after Last, cut off from it by a gap.
 	Lost Trace
+	// Stranded says that the gap cuts off more than a leader's last uploads: a saved log, or objects that a head had named.
+	Stranded bool
 	// Superseded is the furthest trace of a branch that a later epoch on this one replaced.
 	Superseded Trace
 
@@ -228,6 +230,7 @@ func (b *rebuilder) readLogs(ctx context.Context) error {
 		}
 		b.entries = append(b.entries, entries)
 	}
+	joinLogs(b.entries)
 	return nil
 }
 
@@ -249,8 +252,8 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []archive.DataObject
 		named = append(named, l.Chunks...)
 	}
 	chunks = append(chunks, slices.DeleteFunc(named, func(c head.Chunk) bool { return c.Inline == "" })...)
-	b.endingAt = chain.ByEnd(chunks)
-	return nil
+	b.endingAt, err = joinChunks(ctx, b.Archive, chunks, entry.Origin)
+	return err
 }
 
 // A branchEnd is where a history could end: at an object, and then at a log.

@@ -20,7 +20,7 @@ import (
 // Runs that end at one of but are passed over.
 func UploadedTail(ctx context.Context, a *archive.Archive, h *head.Head, but ...entry.Position) (tail []*entry.Entry, err error) {
 	tip := h.Tip
-	endingAt, err := a.ChunksBeyond(ctx, h.Cluster, tip)
+	endingAt, err := chunksBeyond(ctx, a, h)
 	if err != nil {
 		return nil, err
 	}
@@ -74,17 +74,29 @@ func Tails(ctx context.Context, a *archive.Archive, h *head.Head, logs []head.Sa
 		}
 		tails = append(tails, t)
 	}
+	runs := make([][]*entry.Entry, len(tails))
+	for i, t := range tails {
+		runs[i] = t.Entries
+	}
 	// The longest goes first, so that a log which adds nothing is not read.
+	var from []string
 	for _, l := range slices.SortedStableFunc(slices.Values(logs), func(x, y head.SavedLog) int { return y.Last.Compare(x.Last) }) {
-		if l.Last.Index <= h.Tip.Index || l.Last.Epoch < h.Tip.Epoch || slices.ContainsFunc(tails, func(t Tail) bool { return t.Holds(l.Last) }) {
+		held := func(run []*entry.Entry) bool {
+			return Tail{h.Tip, following(run, h.Tip), ""}.Holds(l.Last)
+		}
+		if l.Last.Index <= h.Tip.Index || l.Last.Epoch < h.Tip.Epoch || slices.ContainsFunc(runs, held) {
 			continue
 		}
 		entries, err := a.ReadSavedLog(ctx, l)
 		if err != nil {
 			return nil, err
 		}
-		if entries = following(entries, h.Tip); len(entries) > 0 {
-			tails = append(tails, Tail{h.Tip, entries, l.Node})
+		runs, from = append(runs, entries), append(from, l.Node)
+		joinLogs(runs)
+	}
+	for i, run := range runs[len(tails):] {
+		if entries := following(run, h.Tip); len(entries) > 0 {
+			tails = append(tails, Tail{h.Tip, entries, from[i]})
 		}
 	}
 	return tails, nil

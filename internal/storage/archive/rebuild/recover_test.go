@@ -432,14 +432,6 @@ func TestARecoveryReadsNoSavedBacklogIntoMemory(t *testing.T) {
 	over := l.Latest
 	over.Manifest = Must(WithBacklog(l.Ctx, l.Reader(), &l.Latest.Head, []head.SavedLog{log}))
 
-	name := objname.Chunk(over.Chunks[len(over.Chunks)-2])
-	object, _, _ := l.Bucket.Get(l.Ctx, name)
-	l.Replace(name, nil)
-	if _, err := WithBacklog(l.Ctx, l.Reader(), &l.Latest.Head, []head.SavedLog{log}); err == nil {
-		t.Error("a log to which no chunks lead is passed over in silence")
-	}
-	l.Replace(name, object)
-
 	h := Must(Recover(l.Ctx, l.Reader(), over, nil))
 	if kinship := Must(l.Reader().Kinship(l.Ctx, h.Manifest, spilled.Tip)); kinship != archive.OnHistory || len(h.Chunks) > 1 {
 		t.Errorf("the recovered head has the backlog: %v; it names %d chunks", kinship == archive.OnHistory, len(h.Chunks))

@@ -1,0 +1,188 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
+	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
+)
+
+// A holder is a voter's disk after an outage. Most of its backlog is spilled, and the rest is in its log.
+type holder struct {
+	*Leader
+	name    string
+	disk    *memfs.FS
+	archive *archive.Archive
+}
+
+const (
+	spilledEntries = 60
+	loggedEntries  = 10
+)
+
+// afterOutage returns two holders that have cut their chunks at different places.
+func afterOutage(t *testing.T) (l *Leader, a, b *holder) {
+	l = NewLeader(t, Small, archive.Policy{})
+	l.Run(2, 10)
+	l.Latest.Voters = head.Voters{{Name: "a", Incarnation: voter}, {Name: "b", Incarnation: voter}}
+	l.Latest.SetReplicas(3)
+	l.PutHead()
+	for i := range spilledEntries + loggedEntries {
+		l.Put(fmt.Sprint(i), 20)
+	}
+	hold := func(name string, chunkEntries int) *holder {
+		h := &holder{Leader: l, name: name, disk: memfs.New()}
+		log, _ := h.open()
+		after, records := l.Latest.Tip, l.Records[l.Latest.Tip.Index:]
+		for len(records) > loggedEntries {
+			n := min(chunkEntries, len(records)-loggedEntries)
+			after, records = Must(h.archive.SpillChunk(l.Latest.Cluster, after, records[:n])).Last, records[n:]
+		}
+		err := log.Replace(after, nil)
+		for _, r := range records {
+			err = errors.Join(err, log.Append([]*entry.Entry{r.Entry}))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return h
+	}
+	return l, hold("a", 7), hold("b", 11)
+}
+
+func (h *holder) open() (*wal.Log, wal.Contents) {
+	h.disk.Kill()
+	o := h.Opts
+	o.Spill = archive.NewSpill(h.disk, "data", nil)
+	log, local, err := o.Spill.OpenLog(wal.Options{Cluster: h.Latest.Cluster, Incarnation: voter, SegmentBytes: 1 << 16}, h.Latest.Mark())
+	if err != nil {
+		h.T.Fatal(err)
+	}
+	h.archive = archive.New(h.Bucket, o)
+	return log, local
+}
+
+func (h *holder) flip(file string, at int) {
+	data := Must(h.disk.ReadFile(file))
+	data[at] ^= 1
+	h.disk.WriteFile(file, data)
+}
+
+func (h *holder) spoilChunk(n int) {
+	dir := path.Join("data", archive.SpillDir)
+	h.flip(path.Join(dir, Must(h.disk.List(dir))[n]), 20)
+}
+
+func (h *holder) spoilBatch(n int) {
+	for _, name := range Must(h.disk.List("data")) {
+		if data := Must(h.disk.ReadFile("data/" + name)); strings.HasSuffix(name, ".log") && data[n*4096+24] != 0 {
+			h.flip("data/"+name, n*4096+40)
+		}
+	}
+}
+
+// restartAndSave does what a node does that finds damage, is restarted once more, and has no leader.
+func (h *holder) restartAndSave() {
+	if _, local := h.open(); local.Damage == nil || len(local.Incarnations) != 1 {
+		h.T.Fatalf("%s passes for whole", h.name)
+	}
+	h.open()
+	h.save(h.Latest.Tip)
+}
+
+// save saves what the disk has, with an empty log that ends there.
+func (h *holder) save(end entry.Position) {
+	log := head.SavedLog{Node: h.name, Seen: h.Latest.Mark(), Base: end, Last: end, Process: voter + 1, Sealed: true}
+	if err := h.archive.SaveLog(h.Ctx, log, nil); err != nil {
+		h.T.Fatal(err)
+	}
+}
+
+func planWithout(l *Leader, acceptLoss bool) (*Plan, error) {
+	return NewPlan(l.Ctx, l.Reader(), Options{GiveUp: []string{"a", "b"}, AssumeStopped: true, AcceptLoss: acceptLoss, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func eachHead(t *testing.T, name string, story func(t *testing.T, loseHead func(*Leader))) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { story(t, func(*Leader) {}) }) })
+	t.Run(name+", and the head is lost", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			story(t, func(l *Leader) {
+				if err := l.Archive.PutNode(l.Ctx, head.Node{Member: l.Latest.Voters[0], Seen: l.Latest.Mark()}); err != nil {
+					t.Fatal(err)
+				}
+				l.Replace(objname.Head, nil)
+			})
+		})
+	})
+}
+
+func TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk(t *testing.T) {
+	for name, spoil := range map[string]func(a, b *holder){
+		"chunks in the middle":   func(a, b *holder) { a.spoilChunk(1); b.spoilChunk(3) },
+		"the first and the last": func(a, b *holder) { a.spoilChunk(0); b.spoilChunk(5) },
+		"two chunks on each":     func(a, b *holder) { a.spoilChunk(0); b.spoilChunk(1); a.spoilChunk(4); b.spoilChunk(4) },
+		"both logs":              func(a, b *holder) { a.spoilBatch(2); b.spoilBatch(6) },
+		"everything":             func(a, b *holder) { a.spoilChunk(8); a.spoilBatch(7); b.spoilChunk(2); b.spoilBatch(0) },
+	} {
+		eachHead(t, name, func(t *testing.T, loseHead func(*Leader)) {
+			l, a, b := afterOutage(t)
+			spoil(a, b)
+			a.restartAndSave()
+			b.restartAndSave()
+			loseHead(l)
+			p, err := planWithout(l, false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h := Must(p.Apply(l.Ctx))
+			if _, _, err := l.Reader().Restore(l.Ctx, nil); err != nil || Must(l.Reader().Kinship(l.Ctx, h.Manifest, l.State().Position())) != archive.OnHistory {
+				t.Fatalf("the history lacks %v: %v\n%s", l.State().Position(), err, p)
+			}
+			passedBy, err := a.archive.TrimRemains(l.Ctx, &h)
+			if left := Must(a.disk.List("data/" + archive.RemainsDir)); err != nil || len(passedBy) > 0 || len(left) > 2 {
+				t.Errorf("more than the damaged files are left: %v, %v", left, err)
+			}
+		})
+	}
+}
+
+func TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted(t *testing.T) {
+	for name, save := range map[string]func(*holder){
+		"the nodes restart": (*holder).restartAndSave,
+		"they run on":       func(h *holder) { h.save(h.archive.Spilled().Tip) },
+	} {
+		eachHead(t, name, func(t *testing.T, loseHead func(*Leader)) {
+			l, a, b := afterOutage(t)
+			a.spoilChunk(2)
+			b.spoilChunk(1)
+			save(a)
+			save(b)
+			loseHead(l)
+			if _, err := planWithout(l, false); !errors.Is(err, ErrLoss) {
+				t.Fatalf("got %v", err)
+			}
+			p := Must(planWithout(l, true))
+			if p.kept.Last().Index != l.Latest.Tip.Index+14 || !strings.Contains(p.String(), "The writes between are LOST") {
+				t.Fatalf("the plan is:\n%s", p)
+			}
+			h := Must(p.Apply(l.Ctx))
+			before := len(Must(a.disk.List("data/" + archive.RemainsDir)))
+			h.Tip.Index += spilledEntries + loggedEntries // as once the cluster has gone on
+			_, _ = a.archive.TrimRemains(l.Ctx, &h)
+			if after := len(Must(a.disk.List("data/" + archive.RemainsDir))); after < before-2 {
+				t.Errorf("%d pieces were deleted, though the bucket has only the first two", before-after)
+			}
+		})
+	}
+}
