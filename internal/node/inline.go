@@ -77,9 +77,12 @@ func replaceFile(path string, data []byte) error {
 	return errors.Join(os.Rename(file.Name(), path), wal.OS.SyncDir(filepath.Dir(path)))
 }
 
+// keepInline does not wait for a disk that hangs. A later head makes up for what it skips.
 func (m *member) keepInline(h *head.Head, mayLack bool) {
-	// A disk that is really failing is reported by the log's writes.
-	if err := m.inline.note(m.DataDir, h, mayLack); err != nil {
-		m.logger.Debug("cannot keep the head's inline chunks on the disk", "error", err)
-	}
+	m.inlineDisk.Try(func() {
+		// A disk that is really failing is reported by the log's writes.
+		if err := m.inline.note(m.DataDir, h, mayLack); err != nil {
+			m.logger.Debug("cannot keep the head's inline chunks on the disk", "error", err)
+		}
+	})
 }

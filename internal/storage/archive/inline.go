@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -31,12 +33,18 @@ func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data
 	case size > 0:
 		return []byte(o.inline[min(offset, size):min(offset+bytes, size)]), nil
 	case o.spilled:
-		return a.opts.Spill.read(o.name, offset, bytes)
+		data, err = a.opts.Spill.read(o.name, offset, bytes)
 	case bytes == 0:
 		data, _, err = a.bucket.Get(ctx, o.name)
-		return data, err
+	default:
+		data, err = a.bucket.GetRange(ctx, o.name, offset, bytes)
 	}
-	return a.bucket.GetRange(ctx, o.name, offset, bytes)
+	if errors.Is(err, syscall.EIO) {
+		// Waiting does not mend a bad sector. Its reader takes the lack of bytes for damage, after a second look.
+		a.opts.Logger.Error("the disk cannot read an object", "error", err)
+		return nil, nil
+	}
+	return data, err
 }
 
 // UploadInline gives each inline one of chunks its object. The name bears the

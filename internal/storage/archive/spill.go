@@ -11,7 +11,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -35,6 +37,8 @@ const (
 // bucket now has its entries. Read them there.
 var ErrSpillTrimmed = errors.New("the spilled chunk has been flushed and deleted")
 
+var errDiskHangs = errors.New("the disk that has the backlog does not answer")
+
 // A Spill is a gapless run of chunks on the local disk, which holds committed entries that the
 // bucket lacks. An Archive reads them like any other chunks, given the manifest from Spilled.
 //
@@ -49,10 +53,15 @@ type Spill struct {
 	remains atomic.Pointer[[]piece] // see remains.go
 	broken  []string                // the files in which Load found a hole, until they join the remains
 
-	mu       sync.Mutex // is held while a file is written or deleted, and guards the rest
+	// A disk may take reads while its writes hang.
+	reads, deletes wait.Disk
+
+	ioMu     sync.Mutex // is held while a file is written or deleted, and guards the next two
 	packer   packer
-	garbage  []string // the files to delete, oldest first
-	doubtful string   // the path of a chunk whose write failed, and which may exist
+	doubtful string // the path of a chunk whose write failed, and which may exist
+
+	mu      sync.Mutex // guards garbage and changes to chunks. It is taken after ioMu, and never held across I/O
+	garbage []string   // the files to delete, oldest first
 }
 
 // NewSpill returns an empty spill in a data directory. It does no I/O.
@@ -62,6 +71,9 @@ func NewSpill(fs wal.FS, dataDir string, keys *crypt.Ring) *Spill {
 	s.remains.Store(new([]piece))
 	return s
 }
+
+// SetTimeout has reads and Trim fail if the disk takes longer. It must come before any of them.
+func (s *Spill) SetTimeout(d time.Duration) { s.reads.Timeout, s.deletes.Timeout = d, d }
 
 // Chunks returns the spilled chunks, oldest first. The caller must not modify them. s may be nil.
 func (s *Spill) Chunks() []head.Chunk {
@@ -161,50 +173,73 @@ func endingAfter(chunks []head.Chunk, index entry.Index) []head.Chunk {
 }
 
 // Trim deletes the chunks of which the bucket has every entry. It does no I/O if there are none.
-func (s *Spill) Trim(tip entry.Index) (err error) {
-	s.mu.Lock()
-	s.forget(tip)
-	s.mu.Unlock()
-	for more := true; more && err == nil; { // a write may come between two deletions
-		s.mu.Lock()
-		more, err = s.removeOldest()
-		s.mu.Unlock()
+// They leave the spill at once, whatever becomes of their files.
+func (s *Spill) Trim(tip entry.Index) error {
+	for s.forget(tip); s.oldestGarbage() != ""; { // a write may come between two deletions
+		var err error
+		if !s.deletes.Try(func() {
+			s.ioMu.Lock()
+			defer s.ioMu.Unlock()
+			err = s.removeOldest()
+		}) {
+			return errDiskHangs
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // forget makes garbage of the chunks that end no later than an index.
 func (s *Spill) forget(through entry.Index) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	all := *s.chunks.Load()
 	kept := endingAfter(all, through)
 	for _, c := range all[:len(all)-len(kept)] {
 		s.garbage = append(s.garbage, spillFile(objname.Chunk(c)))
 	}
 	if len(kept) == 0 {
-		kept, s.packer = nil, packer{}
+		kept = nil
 	}
 	s.set(kept)
 }
 
-// removeOldest deletes one file of the garbage. Each deletion is durable before the next, so that a crash leaves no gap.
-func (s *Spill) removeOldest() (more bool, err error) {
-	if len(s.garbage) == 0 {
-		return false, nil
+func (s *Spill) oldestGarbage() (file string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.garbage) > 0 {
+		file = s.garbage[0]
 	}
-	if err := s.fs.Remove(filepath.Join(s.dir, s.garbage[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return true, err
+	return file
+}
+
+// removeOldest deletes one file of the garbage. Each deletion is durable before the next, so that a crash leaves no gap.
+// The caller holds ioMu.
+func (s *Spill) removeOldest() error {
+	file := s.oldestGarbage()
+	if file == "" {
+		return nil
+	}
+	if err := s.fs.Remove(filepath.Join(s.dir, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return true, err
+		return err
 	}
+	if len(s.Chunks()) == 0 {
+		s.packer = packer{}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.garbage = s.garbage[1:]
-	return len(s.garbage) > 0, nil
+	return nil
 }
 
 // add durably stores a chunk of the records. If they do not follow the spill, they begin a new one.
 func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record, blockBytes int) (head.Chunk, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
 	if chunks := s.Chunks(); len(chunks) == 0 || chunks[len(chunks)-1].Last != after {
 		if err := s.begin(after.Index); err != nil {
 			return head.Chunk{}, err
@@ -217,16 +252,18 @@ func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record
 	if err := s.write(); err != nil {
 		return head.Chunk{}, err
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.set(append(*s.chunks.Load(), c))
 	return c, nil
 }
 
 // begin leaves an empty folder, since a file from an earlier spill would make a gap.
-func (s *Spill) begin(flushed entry.Index) (err error) {
+func (s *Spill) begin(flushed entry.Index) error {
 	s.forget(flushed)
-	err = s.fs.MakeDir(s.dir)
-	for more := true; more && err == nil; {
-		more, err = s.removeOldest()
+	err := s.fs.MakeDir(s.dir)
+	for err == nil && s.oldestGarbage() != "" {
+		err = s.removeOldest()
 	}
 	return err
 }
@@ -283,9 +320,15 @@ func writeInPieces(f wal.File, data []byte) error {
 
 // read returns a range of a spilled chunk's object, or as much of it as the file has.
 func (s *Spill) read(object string, offset, bytes int64) ([]byte, error) {
-	data, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(object)), offset, bytes)
-	if errors.Is(err, fs.ErrNotExist) && len(*s.remains.Load()) > 0 {
-		data, err = s.fs.ReadRange(filepath.Join(s.remainsDir(), spillFile(object)), offset, bytes)
+	var data []byte
+	var err error
+	if !s.reads.Try(func() {
+		data, err = s.fs.ReadRange(filepath.Join(s.dir, spillFile(object)), offset, bytes)
+		if errors.Is(err, fs.ErrNotExist) && len(*s.remains.Load()) > 0 {
+			data, err = s.fs.ReadRange(filepath.Join(s.remainsDir(), spillFile(object)), offset, bytes)
+		}
+	}) {
+		return nil, errDiskHangs
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		name, _ := objname.Parse(object)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
@@ -161,7 +160,7 @@ func (a *Archive) saveChunk(ctx context.Context, seen head.Mark, c head.Chunk) e
 		_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
 		return err
 	})
-	if errors.Is(err, errDiverged) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, errDiverged) || errors.Is(err, codec.ErrCorrupt) {
 		a.opts.Logger.Error("saving the backlog without one of its files", "error", err)
 		return nil
 	}
