@@ -11,9 +11,11 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 `cairn recover` refuses without `--accept-loss` if a gap cuts off a saved log or committed objects, or if nothing shows where the history ends. The gap that a leader's last parallel uploads leave is covered by `--give-up`.
 
+**Failed.** At first a node did not start if its log was damaged and its disk full. Seed 20 of the simulation showed that. It starts, holds the pieces in memory, and leaves the damaged files in place until there is room.
+
 **Weighed.** Letting the nodes fill each other's holes, and take over by themselves. A disk with a hole cannot show where its log ended, so that would have to trust it.
 
-**Cost.** A new folder, and an optional field `partial` in a saved log's description. Damaged files stay until the operator deletes them. A node with a damaged log and no room for its entries does not start.
+**Cost.** A new folder, and an optional field `partial` in a saved log's description. Damaged files stay until the operator deletes them.
 
 **Left.** A hole in the middle of every backlog that only a lagging node's *log* covers is joined only as far as that log reaches. The command then refuses, and nothing is deleted.
 An encrypted log whose manifest is damaged in the key itself cannot be read.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -103,32 +101,6 @@ func (a *Archive) Kinship(ctx context.Context, m head.Manifest, p entry.Position
 		return Unproven, nil
 	}
 	return k, err
-}
-
-// ChunksBeyond returns, by their ends, the chunks in the bucket to which a gapless run leads from tip.
-func (a *Archive) ChunksBeyond(ctx context.Context, cluster uint64, tip entry.Position) (map[entry.Position]head.Chunk, error) {
-	listed, err := a.List(ctx, objname.Folder(objname.ChunksPrefix, cluster))
-	if err != nil {
-		return nil, err
-	}
-	found, err := collect(ctx, a, slices.DeleteFunc(listed, func(o bucket.Object) bool {
-		l, _ := objname.Parse(o.Name)
-		return l.First <= tip.Index
-	}), a.identifyChunk)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortStableFunc(found, func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
-	var linked []head.Chunk
-	reached := map[entry.Position]bool{tip: true}
-	for _, c := range found {
-		if reached[c.After] {
-			linked, reached[c.Last] = append(linked, c), true
-		}
-	}
-	endingAt := chain.ByEnd(linked)
-	chain.DropUnusedJumps(endingAt, tip)
-	return endingAt, nil
 }
 
 // FindSnapshots returns the complete ones among a cluster's objects, oldest first, with a guess

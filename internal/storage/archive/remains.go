@@ -26,6 +26,7 @@ const RemainsDir = "remains"
 type piece struct {
 	head.Chunk
 	file string
+	data []byte // of a run for whose file there was no room
 }
 
 func (p piece) isChunk() bool { return isSpilled(spilledObject(p.file)) }
@@ -33,20 +34,26 @@ func (p piece) isChunk() bool { return isSpilled(spilledObject(p.file)) }
 // OpenLog opens the log of the spill's data directory, and loads the spill. What is sound of a damaged one of
 // either joins the remains. seen is the newest head that the directory knows of, if any.
 func (s *Spill) OpenLog(o wal.Options, seen head.Mark) (*wal.Log, wal.Contents, error) {
+	var unstored []piece
+	opened := false
 	o.Check = s.Load
 	o.Salvage = func(cluster uint64, run []*entry.Entry) error {
 		if run[len(run)-1].Index <= seen.Tip.Index {
 			return nil
 		}
-		return s.keepRun(cmp.Or(cluster, seen.Cluster), run)
+		p, err := s.keepRun(cmp.Or(cluster, seen.Cluster), run)
+		if err != nil && !opened {
+			unstored = append(unstored, p)
+		}
+		return err
 	}
 	log, local, err := wal.Open(s.fs, filepath.Dir(s.dir), o)
-	if err != nil {
+	if opened = true; err != nil {
 		return nil, local, err
 	}
 	// Until the log had forgotten its incarnations, the damage had to stay where the next start would find it.
 	if err = s.keepBroken(); err == nil {
-		err = s.loadRemains()
+		err = s.loadRemains(unstored)
 	}
 	if err != nil {
 		return nil, local, errors.Join(err, log.Abandon())
@@ -57,25 +64,28 @@ func (s *Spill) OpenLog(o wal.Options, seen head.Mark) (*wal.Log, wal.Contents, 
 func (s *Spill) remainsDir() string { return filepath.Join(filepath.Dir(s.dir), RemainsDir) }
 
 // keepRun stores a description of the run, and then its entries.
-func (s *Spill) keepRun(cluster uint64, run []*entry.Entry) error {
+func (s *Spill) keepRun(cluster uint64, run []*entry.Entry) (piece, error) {
 	l := head.SavedLog{Seen: head.Mark{Cluster: cluster}, Base: entry.Position{Index: run[0].Index - 1}, Last: run[len(run)-1].Position, Partial: true}
 	var p packer
 	p.begin(s.keys, objname.Folder(objname.LogsPrefix, cluster)+objname.Range(run[0].Index, l.Last, l.Last.Epoch), 0)
 	p.block = l.Encode()
 	p.endBlock()
 	p.packEntries(run, defaultBlockBytes)
+	kept := piece{head.Chunk{Cluster: cluster, After: l.Base, Last: l.Last}, spillFile(p.name), p.object}
 	if err := s.fs.MakeDir(s.remainsDir()); err != nil {
-		return err
+		return kept, err
 	}
-	return s.store(filepath.Join(s.remainsDir(), spillFile(p.name)), p.object)
+	return kept, s.store(filepath.Join(s.remainsDir(), kept.file), kept.data)
 }
 
-func (s *Spill) readRun(file string) (l head.SavedLog, entries []*entry.Entry, _ error) {
-	data, err := s.fs.ReadFile(filepath.Join(s.remainsDir(), file))
-	if err != nil {
-		return l, nil, err
+func (s *Spill) readRun(p piece) (l head.SavedLog, entries []*entry.Entry, err error) {
+	data := p.data
+	if data == nil {
+		if data, err = s.fs.ReadFile(filepath.Join(s.remainsDir(), p.file)); err != nil {
+			return l, nil, err
+		}
 	}
-	sections, err := splitSections(s.keys, spilledObject(file), 0, data)
+	sections, err := splitSections(s.keys, spilledObject(p.file), 0, data)
 	if err != nil {
 		return l, nil, err
 	}
@@ -106,20 +116,19 @@ func (s *Spill) keepBroken() error {
 	return errors.Join(s.fs.SyncDir(s.remainsDir()), s.fs.SyncDir(s.dir))
 }
 
-// loadRemains finds the pieces. A file that cannot be read is left for the operator.
-func (s *Spill) loadRemains() error {
+// loadRemains adds those on the disk to the pieces. A file that cannot be read is left for the operator.
+func (s *Spill) loadRemains(pieces []piece) error {
 	files, err := s.fs.List(s.remainsDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var pieces []piece
 	for _, file := range files {
 		p := piece{file: file}
 		if p.isChunk() {
 			p.Chunk, err = s.check(s.remainsDir(), file)
 		} else {
 			var l head.SavedLog
-			l, _, err = s.readRun(file)
+			l, _, err = s.readRun(p)
 			p.Cluster, p.After, p.Last = l.Seen.Cluster, l.Base, l.Last
 		}
 		if err == nil {
@@ -156,7 +165,7 @@ func (a *Archive) saveRemains(ctx context.Context, l head.SavedLog) error {
 		if p.isChunk() {
 			return struct{}{}, a.saveChunk(ctx, l.Seen, p.Chunk)
 		}
-		_, entries, err := s.readRun(p.file)
+		_, entries, err := s.readRun(p)
 		if wal.IsDamage(err) {
 			return struct{}{}, nil
 		} else if err != nil {

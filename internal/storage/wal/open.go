@@ -33,7 +33,8 @@ type Options struct {
 	// the log's entries have been moved. Damage that it reports counts as damage to the log.
 	Check func() error
 	// Salvage, if not nil, is given each run of entries that can be read of a damaged log, before that is emptied. It must
-	// store them durably, or else Open fails and changes nothing. cluster is 0 if the damage has hidden it.
+	// store them durably. If the disk is full the files stay as they are, and Replace calls it again. After any other
+	// error Open fails. cluster is 0 if the damage has hidden it.
 	Salvage func(cluster uint64, run []*entry.Entry) error
 	// OnlyCopy has Open fail with ErrDamaged, and change nothing, where it would empty a damaged log.
 	OnlyCopy bool
@@ -122,7 +123,10 @@ func (l *Log) open(o Options) (Contents, error) {
 	} else if IsDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
 		if o.Salvage != nil {
-			if failure := l.salvage(names, o.Salvage); failure != nil {
+			w := l.newWreck(names, o)
+			if failure := w.salvage(); isFull(failure) {
+				l.wreck, c.Full = w, l.fail(l.describe(failure))
+			} else if failure != nil {
 				return c, fmt.Errorf("%w (%w), and what is sound of it cannot be kept: %w", ErrDamaged, err, failure)
 			}
 		}
@@ -134,6 +138,10 @@ func (l *Log) open(o Options) (Contents, error) {
 	l.node, l.cluster, l.encoder.key = o.Node, cmp.Or(l.cluster, o.Cluster), l.key
 	// One beyond the limit never got through Join, so it cannot have voted.
 	l.incarnations = append(l.incarnations[:min(len(l.incarnations), incarnationsMax)], o.Incarnation)
+	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
+	if l.wreck != nil {
+		return c, nil
+	}
 	if len(l.segments) == 0 {
 		err = l.discard()
 	} else {
@@ -155,7 +163,6 @@ func (l *Log) open(o Options) (Contents, error) {
 	if isFull(err) {
 		c.Full, err = l.fail(l.describe(err)), nil
 	}
-	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
 	return c, err
 }
 

@@ -3,10 +3,12 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"path/filepath"
 	"slices"
 	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
@@ -16,13 +18,55 @@ import (
 // runBytesMax is where a long run is split, so that a salvage needs little memory.
 const runBytesMax = 16 << 20
 
-// salvage gives keep every run of entries that can still be read. A run may be of a branch that a later one replaced.
-func (l *Log) salvage(names []string, keep func(cluster uint64, run []*entry.Entry) error) error {
-	segments, salted := l.segments, true
+// A wreck is a damaged log, as far as Open has read it.
+type wreck struct {
+	fs           FS
+	dir          string
+	names        []string
+	segmentBytes int
+	manifest
+	key  *crypt.Key
+	keep func(cluster uint64, run []*entry.Entry) error
+	last entry.Position // the highest that salvage has found
+}
+
+func (l *Log) newWreck(names []string, o Options) *wreck {
+	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage}
+	if len(w.segments) == 0 && l.keys != nil {
+		// The manifest fails its checksum, but the key in it has a check of its own.
+		b, _ := l.fs.ReadFile(l.path(manifestName))
+		r := codec.NewReader(b)
+		r.Take(len(magic))
+		r.Uvarint()
+		key, _ := l.keys.Unwrap(r.Bytes())
+		w.key = cmp.Or(key, w.key)
+	}
+	return w
+}
+
+// clearWreck salvages and deletes a damaged log that a full disk has left in place. As with
+// any log, one that ends no later than base may go though there is still no room.
+func (l *Log) clearWreck(base entry.Position) error {
+	if l.wreck == nil {
+		return nil
+	}
+	if err := l.wreck.salvage(); err != nil && (!isFull(err) || l.wreck.last.Compare(base) > 0) {
+		return err
+	}
+	if err := l.discard(); err != nil {
+		return err
+	}
+	l.wreck = nil
+	l.removeUnusedSegments()
+	return l.beginEmptied()
+}
+
+// salvage offers keep every run of entries that can still be read. A run may be of a branch that a later one replaced.
+func (w *wreck) salvage() (failure error) {
+	segments, salted := w.segments, true
 	if len(segments) == 0 { // the manifest is what is damaged
-		l.guessKey()
 		salted = false
-		for _, name := range names {
+		for _, name := range w.names {
 			if file, ok := segmentNumber(name); ok {
 				segments = append(segments, &segment{file: file})
 			}
@@ -30,15 +74,15 @@ func (l *Log) salvage(names []string, keep func(cluster uint64, run []*entry.Ent
 	}
 	var run []*entry.Entry
 	var bytes int
-	endRun := func() (err error) {
-		if len(run) > 0 {
-			err = keep(l.cluster, run)
+	endRun := func() {
+		if n := len(run); n > 0 {
+			failure = cmp.Or(w.keep(w.cluster, run), failure)
+			w.last = slices.MaxFunc([]entry.Position{w.last, run[n-1].Position}, entry.Position.Compare)
 		}
 		run, bytes = nil, 0
-		return err
 	}
 	for _, s := range segments {
-		data, err := l.readAround(s.name())
+		data, err := w.readAround(s.name())
 		if err != nil {
 			return err
 		}
@@ -48,40 +92,27 @@ func (l *Log) salvage(names []string, keep func(cluster uint64, run []*entry.Ent
 				continue
 			}
 			at += wholeBlocks(headerBytes+b.length()) - blockBytes
-			entries, _ := b.entries(l.key) // there are none in a batch that cannot be decoded
-			for _, e := range slices.DeleteFunc(entries, func(e *entry.Entry) bool { return e.Index <= l.base.Index }) {
+			entries, _ := b.entries(w.key) // there are none in a batch that cannot be decoded
+			for _, e := range slices.DeleteFunc(entries, func(e *entry.Entry) bool { return e.Index <= w.base.Index }) {
 				if n := len(run); n > 0 && (bytes >= runBytesMax || !e.Follows(run[n-1].Position)) {
-					if err := endRun(); err != nil {
-						return err
-					}
+					endRun()
 				}
 				run, bytes = append(run, e), bytes+len(e.Bytes())
 			}
 		}
 	}
-	return endRun()
-}
-
-// guessKey takes the directory's key from a manifest that fails its checksum. The key has a check of its own.
-func (l *Log) guessKey() {
-	b, _ := l.fs.ReadFile(l.path(manifestName))
-	r := codec.NewReader(b)
-	r.Take(len(magic))
-	r.Uvarint()
-	if l.keys != nil {
-		key, _ := l.keys.Unwrap(r.Bytes())
-		l.key = cmp.Or(key, l.key)
-	}
+	endRun()
+	return failure
 }
 
 // readAround reads a file, with zeros for the blocks that the disk cannot read. A missing one is empty.
-func (l *Log) readAround(name string) ([]byte, error) {
-	data, err := l.fs.ReadFile(l.path(name))
+func (w *wreck) readAround(name string) ([]byte, error) {
+	data, err := w.fs.ReadFile(filepath.Join(w.dir, name))
 	if errors.Is(err, syscall.EIO) {
 		data = nil
 		// Every read of a bad file may fail, so a segment's worth of failures ends it too.
-		for failures := 0; failures*blockBytes < l.segmentBytes; {
-			block, err := l.fs.ReadRange(l.path(name), int64(len(data)), blockBytes)
+		for failures := 0; failures*blockBytes < w.segmentBytes; {
+			block, err := w.fs.ReadRange(filepath.Join(w.dir, name), int64(len(data)), blockBytes)
 			if err != nil {
 				block, failures = make([]byte, blockBytes), failures+1
 			}

@@ -78,11 +78,27 @@ func TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept(t *testing.T) {
 	fs, o, entries := writtenOneByOne(t, nil)
 	o.Check = func() error { return syscall.EIO }
 	o.Salvage = func(uint64, []*entry.Entry) error { return syscall.ENOSPC }
-	if _, _, err := wal.Open(fs, dir, o); !errors.Is(err, wal.ErrDamaged) {
-		t.Fatalf("got %v", err)
+	start := func() *wal.Log {
+		t.Helper()
+		fs.Kill()
+		log, found, err := wal.Open(fs, dir, o)
+		if err != nil || found.Damage == nil || found.Full == nil || len(found.Incarnations) != 1 {
+			t.Fatalf("got %+v, %v", found, err)
+		}
+		return log
 	}
-	o.Check = nil
-	if _, found, err := wal.Open(fs, dir, o); err != nil || len(found.Entries) != len(entries) {
-		t.Errorf("found %d entries, and %v", len(found.Entries), err)
+	if log := start(); log.Append(entries[:1]) == nil || log.Replace(entry.Origin, nil) == nil {
+		t.Fatal("the log takes writes")
+	}
+	var kept []*entry.Entry
+	full := error(syscall.ENOSPC)
+	o.Salvage = func(_ uint64, run []*entry.Entry) error {
+		kept = run
+		return full
+	}
+	log := start()
+	kept, full = nil, nil
+	if must(t, errors.Join(log.Replace(entry.Origin, nil), log.Append(entries[:1]))); len(kept) != len(entries) {
+		t.Errorf("%d entries were kept once there was room", len(kept))
 	}
 }
