@@ -634,3 +634,13 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [callers-3](bug-callers-3-a-json-stream-that-begins-idle.md) A JSON stream was ended if its first request came after 10 s
 - [core-4](bug-core-4-one-damaged-certificate.md) A CA file with one damaged certificate was taken for good
 - [tools-1](bug-tools-1-a-read-only-node-saved-an-old-snapshot.md) A read-only node that had lost the bucket saved an old snapshot
+- [known-N17](bug-known-N17-clean-stop-with-the-only-good-copy.md) Every node exited with 0 while it had the only good copy
+- [known-N5](bug-known-N5-one-bad-bit-dropped-the-backlog.md) One bad bit dropped a node's whole backlog, and its log
+- [known-N6](bug-known-N6-later-logs-deleted-what-was-set-aside.md) Later logs deleted what was set aside
+- [operator-G11](bug-operator-G11-recover-passed-over-a-stopped-learner.md) `cairn recover` passed over a stopped learner that had the only copy
+- [outages-P1](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md) A start with the `--bucket` of a copy deleted the backlog
+- [replication-B2](bug-replication-B2-a-hung-disk-with-a-backlog.md) A leader whose disk hung with a backlog stopped all writes
+- [replication-B3](bug-replication-B3-a-restore-waited-for-a-hung-disk.md) A node whose disk hung never ended a restore
+- [stores-L4](bug-stores-L4-a-bad-sector-in-a-snapshot.md) One unreadable snapshot in a `file://` bucket kept the node from starting
+- [tools-2, tools-3](bug-tools-2-adopt-reopens-a-closed-home.md) `cairn adopt --from` made a second home from an original that had moved on
+- [tools-7](bug-tools-7-a-restore-overwrites-the-familys-ledger.md) A restore from a backup into the old prefix overwrote the family's ledger
