@@ -42,7 +42,7 @@ func undoCommand() *cobra.Command {
 		if strings.TrimSpace(args[0]) == "" && *yes {
 			return errors.New("the prefix is empty, which means every key, so leave out --yes and read the list first")
 		}
-		past, _, err := source.openAt(cmd, at)
+		past, isBackup, err := source.openAt(cmd, at)
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func undoCommand() *cobra.Command {
 			return err
 		}
 		defer live.Close()
-		plan, err := undo.NewPlan(ctx, past, live.Client, args[0], at)
+		plan, err := undo.NewPlan(ctx, undo.Source{Archive: past, IsBackup: isBackup}, live.Client, args[0], at)
 		if err != nil {
 			return err
 		}

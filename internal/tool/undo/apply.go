@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
@@ -38,19 +37,15 @@ func refusal(err error) string {
 
 // Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
 func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
-	now, err := p.get(ctx, p.prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
-	if err == nil {
-		err = p.deleted.catchUp(ctx, now.Header.Revision)
-	}
-	if err != nil {
+	if err := p.refresh(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	a := applier{Plan: p, out: out}
 	for left, keys := p.changes, batchKeys; len(left) > 0; {
 		batch := left[:min(keys, nextBatch(left))]
-		// A batch ends before a key that is known to have been made and deleted.
-		if i := slices.IndexFunc(batch, func(c change) bool { return p.deleted.before(c, math.MaxInt64) }); i == 0 {
-			a.leave("changed meanwhile", batch[0])
+		// A batch ends before a key that has an obstacle.
+		if i := slices.IndexFunc(batch, func(c change) bool { return p.obstacle(c) != "" }); i == 0 {
+			a.leave(p.obstacle(batch[0]), batch[0])
 			left = left[1:]
 			continue
 		} else if i > 0 {
@@ -73,10 +68,25 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		left, keys = left[len(batch):], min(2*keys, batchKeys)
 	}
 	fmt.Fprintf(out, "Put back %d keys.\n", a.written)
+	if err := a.dropOutlived(ctx); err != nil {
+		return fmt.Errorf("some may have come back under a lease that was granted anew meanwhile: %w", err)
+	}
 	if skipped := len(p.changes) - a.written; skipped > 0 {
 		return fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
 	}
 	return nil
+}
+
+// refresh learns what no compare can see, and may have happened while the plan was being read.
+func (p *Plan) refresh(ctx context.Context) error {
+	if err := p.followLeases(ctx); err != nil {
+		return err
+	}
+	now, err := p.get(ctx, p.prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err != nil {
+		return err
+	}
+	return p.deleted.catchUp(ctx, now.Header.Revision)
 }
 
 // An applier counts and names what becomes of a plan's changes.
@@ -84,6 +94,7 @@ type applier struct {
 	*Plan
 	out     io.Writer
 	written int
+	leased  []change // that have been made, each seen at the revision that made it
 }
 
 func (a *applier) leave(why string, c change) {
@@ -109,7 +120,10 @@ func (a *applier) settle(ctx context.Context, batch []change, response *clientv3
 			}
 			fmt.Fprintf(a.out, "changed just as it was put back, and deleted again: %q\n", c.key)
 		default:
-			a.written++
+			if a.written++; c.lease() != 0 {
+				c.seen = revision
+				a.leased = append(a.leased, c)
+			}
 		}
 	}
 	return nil

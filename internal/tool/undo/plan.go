@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"math"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -42,6 +42,14 @@ type change struct {
 	twin *[sha256.Size]byte
 }
 
+// lease returns the id of the one that the key had, or 0.
+func (c change) lease() int64 {
+	if c.past == nil {
+		return 0
+	}
+	return c.past.Lease
+}
+
 func (c change) verb() string {
 	switch {
 	case c.past == nil:
@@ -50,6 +58,12 @@ func (c change) verb() string {
 		return "create"
 	}
 	return "update"
+}
+
+// A Source has the past.
+type Source struct {
+	*archive.Archive
+	IsBackup bool // so it never reaches the present
 }
 
 // A Plan is what an undo will do. Close it.
@@ -61,16 +75,21 @@ type Plan struct {
 	deleted *deletions
 	changes []change // in the order of their keys
 	expired []change // are left out, since their key leases have ended
+
+	source     Source
+	leases     map[int64]leaseFate
+	leasesRead entry.Index // the last entry that has been searched for their ends
 }
 
 // NewPlan compares the prefix at a moment with the present. It reads every value that it will need, and changes nothing.
 // The client must be bound to the archive's cluster.
-func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, prefix string, at archive.RestorePoint) (*Plan, error) {
+func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix string, at archive.RestorePoint) (*Plan, error) {
+	a := source.Archive
 	v, err := a.ExistingHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{live: live, prefix: prefix}
+	p := &Plan{live: live, prefix: prefix, source: source}
 	now, err := p.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	switch {
 	case err != nil:
@@ -103,7 +122,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 		return nil, err
 	}
 	if err = p.leaveOutTwins(ctx); err == nil {
-		err = p.leaveOutExpired(ctx)
+		err = p.judgeLeases(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -204,37 +223,31 @@ func (p *Plan) pastValue(ctx context.Context, c change) ([]byte, error) {
 	return loaded[0].Value.Bytes(), nil
 }
 
-// leaveOutExpired sets aside the keys whose leases have ended. Without its lease, a dead holder's lock would be held for ever.
-func (p *Plan) leaveOutExpired(ctx context.Context) error {
-	ended := map[int64]bool{0: false}
-	for _, c := range p.changes {
-		if c.past == nil {
-			continue
-		}
-		if _, known := ended[c.past.Lease]; !known {
-			asking, cancel := context.WithTimeout(ctx, CallTimeout)
-			lease, err := p.live.TimeToLive(asking, clientv3.LeaseID(c.past.Lease))
-			cancel()
-			if err != nil {
-				return fmt.Errorf("ask for the lease of %q: %w", c.key, err)
-			}
-			ended[c.past.Lease] = lease.TTL < 0
-		}
-		if ended[c.past.Lease] {
-			p.expired = append(p.expired, c)
-		}
+// obstacle says why a change is not to be sent, if that is known.
+func (p *Plan) obstacle(c change) string {
+	switch {
+	case p.deleted.before(c, math.MaxInt64):
+		return "changed meanwhile"
+	case p.leases[c.lease()] == leaseEnded:
+		return "without its lease"
+	case p.leases[c.lease()] == leaseUnknown:
+		return "its lease may have been granted anew since --bucket ends"
 	}
-	p.changes = slices.DeleteFunc(p.changes, func(c change) bool { return c.past != nil && ended[c.past.Lease] })
-	return nil
+	return ""
 }
 
-// Changes returns how many keys Apply would write.
+// Changes returns how many keys Apply would write, or name as it fails.
 func (p *Plan) Changes() int { return len(p.changes) }
 
 // Show lists the keys. It leaves out their values, which may be secrets.
 func (p *Plan) Show(out io.Writer) error {
 	w, counts := bufio.NewWriter(out), map[string]int{}
 	for _, c := range p.changes {
+		if why := p.obstacle(c); why != "" {
+			counts["leave"]++
+			fmt.Fprintf(w, "leave  %q: %s\n", c.key, why)
+			continue
+		}
 		counts[c.verb()]++
 		fmt.Fprintf(w, "%s %q\n", c.verb(), c.key)
 	}
@@ -242,7 +255,7 @@ func (p *Plan) Show(out io.Writer) error {
 		fmt.Fprintf(w, "leave  %q: its lease %x has ended\n", c.key, c.past.Lease)
 	}
 	fmt.Fprintf(w, "Back to revision %d, as of %s: %d to create, %d to update, %d to delete, and %d left out.\n",
-		p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339), counts["create"], counts["update"], counts["delete"], len(p.expired))
+		p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339), counts["create"], counts["update"], counts["delete"], counts["leave"]+len(p.expired))
 	return w.Flush()
 }
 

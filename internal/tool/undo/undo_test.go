@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/bucket/stores"
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/embed"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/undo"
@@ -22,14 +23,68 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
+// start runs a node, and returns a client of it, its address and its bucket.
+func start(t *testing.T) (*client.Client, string, undo.Source) {
 	ctx, url := t.Context(), "file://"+t.TempDir()
 	must(0, embed.Init(ctx, url))
 	n := must(embed.Start(ctx, embed.Config{DataDir: t.TempDir(), Bucket: url, Replicas: 1}))
-	defer n.Close()
+	t.Cleanup(func() { n.Close() })
 	must(0, n.WaitReady(ctx))
-	other := must(n.Client())
-	defer other.Close()
+	c := must(n.Client())
+	t.Cleanup(func() { c.Close() })
+	return c, n.ClientAddr().String(), undo.Source{Archive: archive.New(must(stores.Open(ctx, url)), archive.Options{URL: url})}
+}
+
+// overtaken returns a client that calls meanwhile before it sends a batch which starts by putting that key.
+func overtaken(t *testing.T, address, key string, meanwhile func()) *clientv3.Client {
+	overtake := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if r, ok := request.(*pb.TxnRequest); ok && string(r.Success[0].GetRequestTxn().Success[0].GetRequestPut().GetKey()) == key {
+			meanwhile()
+		}
+		return invoke(ctx, method, request, reply, conn, options...)
+	})
+	c := must(clientv3.New(clientv3.Config{Endpoints: []string{address}, DialOptions: []grpc.DialOption{overtake}}))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestAKeyComesBackOnlyWithTheVeryLeaseThatItHad(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		ctx := t.Context()
+		c, address, source := start(t)
+		source.IsBackup = isBackup
+		grant := func(id int64) {
+			must(pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: 1000}))
+		}
+		grantAgain := func(id int64) {
+			must(c.Revoke(ctx, clientv3.LeaseID(id)))
+			grant(id)
+		}
+		for id, key := range map[int64]string{1: "/before", 2: "/while shown", 3: "/lasts", 4: "/as it is written"} {
+			grant(id)
+			must(c.Put(ctx, key, "held", clientv3.WithLease(clientv3.LeaseID(id))))
+		}
+		good := must(c.Delete(ctx, "/", clientv3.WithPrefix())).Header.Revision - 1
+		grantAgain(1)
+		live := overtaken(t, address, "/as it is written", func() { grantAgain(4) })
+		plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
+		grantAgain(2)
+		var said strings.Builder
+		must(0, plan.Show(&said))
+		if err := plan.Apply(ctx, &said); err == nil || !strings.Contains(said.String(), `"/before": its lease 1 has ended`) {
+			t.Errorf("it ended with %v: %s", err, &said)
+		}
+		must(0, plan.Close())
+		kvs := must(c.Get(ctx, "/", clientv3.WithPrefix())).Kvs
+		if isBackup && len(kvs) != 0 || !isBackup && (len(kvs) != 1 || string(kvs[0].Key) != "/lasts") {
+			t.Errorf("from a backup: %t, it put back %v", isBackup, kvs)
+		}
+	}
+}
+
+func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
+	ctx := t.Context()
+	other, address, source := start(t)
 	flicker := func(key string) {
 		must(other.Put(ctx, key, "new"))
 		must(other.Delete(ctx, key))
@@ -39,17 +94,8 @@ func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
 	}
 	good := must(other.Delete(ctx, "/", clientv3.WithPrefix())).Header.Revision - 1
 
-	overtake := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if r, ok := request.(*pb.TxnRequest); ok {
-			if key := r.Success[0].GetRequestTxn().Success[0].GetRequestPut().GetKey(); string(key) == "/during" {
-				flicker("/during")
-			}
-		}
-		return invoke(ctx, method, request, reply, conn, options...)
-	})
-	live := must(clientv3.New(clientv3.Config{Endpoints: []string{n.ClientAddr().String()}, DialOptions: []grpc.DialOption{overtake}}))
-	defer live.Close()
-	plan := must(undo.NewPlan(ctx, archive.New(must(stores.Open(ctx, url)), archive.Options{URL: url}), live, "/", archive.RestorePoint{Revision: good}))
+	live := overtaken(t, address, "/during", func() { flicker("/during") })
+	plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
 	defer plan.Close()
 	flicker("/before")
 	var said strings.Builder

@@ -1,0 +1,113 @@
+package undo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
+)
+
+// A key comes back only with the very lease that it had. Otherwise a dead holder's lock would be held by nobody.
+// A client may choose a lease's id, and so be granted it again. Only the history tells the two apart.
+
+type leaseFate int
+
+const (
+	leaseLasts leaseFate = iota
+	leaseEnded
+	leaseUnknown // some lease has its id, but the bucket does not reach the present
+)
+
+// judgeLeases finds out what has become of the leases of the keys to put back, and leaves out the keys of those that have ended.
+func (p *Plan) judgeLeases(ctx context.Context) error {
+	p.leases, p.leasesRead = map[int64]leaseFate{}, p.past.Position().Index
+	for _, c := range p.changes {
+		if _, known := p.leases[c.lease()]; known || c.lease() == 0 {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, CallTimeout)
+		lease, err := p.live.TimeToLive(asking, clientv3.LeaseID(c.lease()))
+		cancel()
+		if err != nil {
+			return fmt.Errorf("ask for the lease of %q: %w", c.key, err)
+		}
+		if p.leases[c.lease()] = leaseLasts; lease.TTL < 0 {
+			p.leases[c.lease()] = leaseEnded
+		}
+	}
+	err := p.followLeases(ctx)
+	p.changes = slices.DeleteFunc(p.changes, func(c change) bool {
+		ended := p.leases[c.lease()] == leaseEnded
+		if ended {
+			p.expired = append(p.expired, c)
+		}
+		return ended
+	})
+	return err
+}
+
+// followLeases reads the history up to the present, for the ends of the leases that seem to last.
+func (p *Plan) followLeases(ctx context.Context) error {
+	if !slices.Contains(slices.Collect(maps.Values(p.leases)), leaseLasts) {
+		return nil
+	}
+	unproven := fmt.Errorf("the present is %w", archive.ErrNotRetained)
+	if !p.source.IsBackup {
+		unproven = reach.Present(ctx, p.source.Archive)
+	}
+	if unproven != nil && !errors.Is(unproven, archive.ErrNotRetained) {
+		return unproven
+	}
+	v, err := p.source.ExistingHead(ctx)
+	if err != nil {
+		return err
+	}
+	if err := p.source.RecordsAfter(archive.WithRestoreRetries(ctx), v.Manifest, p.leasesRead, func(r entry.Record) error {
+		ended, err := store.LeasesEndedBy(r.Entry)
+		for _, id := range ended {
+			if _, wanted := p.leases[id]; wanted {
+				p.leases[id] = leaseEnded
+			}
+		}
+		p.leasesRead = r.Index
+		return err
+	}); err != nil {
+		return fmt.Errorf("read the history for leases that have ended: %w", err)
+	}
+	for id, fate := range p.leases {
+		if fate == leaseLasts && unproven != nil {
+			p.leases[id] = leaseUnknown
+		}
+	}
+	return nil
+}
+
+// dropOutlived deletes a key whose lease has ended during the undo. It is still there only if it came back after the id had been granted again.
+func (a *applier) dropOutlived(ctx context.Context) error {
+	if len(a.leased) == 0 {
+		return nil
+	}
+	if err := a.followLeases(ctx); err != nil {
+		return err
+	}
+	for _, c := range a.leased {
+		switch a.leases[c.lease()] {
+		case leaseUnknown:
+			return errors.New("the bucket is not shown to reach the present")
+		case leaseEnded:
+			if _, err := a.write(ctx, []change{{key: c.key, seen: c.seen}}); err != nil {
+				return err
+			}
+			fmt.Fprintf(a.out, "gone again, since its lease has ended: %q\n", c.key)
+		}
+	}
+	return nil
+}
