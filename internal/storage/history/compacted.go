@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,32 +23,46 @@ const (
 	siftedChangeBytes = 64
 )
 
-// A Cursor is a watch's keys, and the first revision that it is owed.
+// A Cursor is the changes that a watch gets, and the first revision that it is owed.
 type Cursor struct {
-	Range entry.KeyRange
-	Next  int64
+	Range           entry.KeyRange
+	NoPut, NoDelete bool
+	Next            int64
 }
 
-// SkipCompacted moves each cursor that is before the compaction's revision up to that, if it is certain that none of
-// its keys changed in between. It leaves the others. It reads history once for all of them, and moves none if the bucket fails.
-func (h *History) SkipCompacted(ctx context.Context, cursors []Cursor) (compacted int64, err error) {
-	compacted = h.Current().Compacted()
+// SkipCompacted moves each cursor that is before the compaction's revision up to that, if it is certain that it was owed
+// nothing in between. It leaves the others. It reads history once for all of them, and returns Oldest as of then.
+func (h *History) SkipCompacted(ctx context.Context, cursors []Cursor) (oldest int64, err error) {
+	compacted := h.Current().Compacted()
 	m, inMemory := h.bounds()
-	oldest := max(compacted-skippedRevisionsMax, min(m.FirstRevision(), inMemory))
-	s := sieve{from: compacted, compacted: compacted}
+	kept := min(m.FirstRevision(), inMemory)
+	var passed []*Cursor
 	for i := range cursors {
-		if c := &cursors[i]; oldest <= c.Next && c.Next < compacted {
-			s.quiet, s.from = append(s.quiet, c), min(s.from, c.Next)
+		if c := &cursors[i]; max(compacted-skippedRevisionsMax, kept) <= c.Next && c.Next < compacted {
+			passed = append(passed, c)
 		}
 	}
-	if len(s.quiet) == 0 {
-		return compacted, nil
+	slices.SortFunc(passed, func(a, b *Cursor) int { return cmp.Compare(a.Next, b.Next) })
+	// A stretch that is lost leaves in doubt only the cursors that need it, so it is looked for by halves.
+	for from := 0; from < len(passed); {
+		switch err := h.skipQuiet(ctx, passed[from:], compacted); {
+		case isLoss(err):
+			from = min(from+(len(passed)-from+1)/2, len(passed))
+		case err != nil:
+			return 0, err
+		default:
+			passed, from = passed[:from], 0
+		}
 	}
+	return max(compacted, kept), nil
+}
+
+// skipQuiet is SkipCompacted for cursors that are in order. It moves none if it fails.
+func (h *History) skipQuiet(ctx context.Context, cursors []*Cursor, compacted int64) error {
+	s := sieve{from: cursors[0].Next, compacted: compacted, quiet: slices.Clone(cursors)}
 	s.seen = make([]bool, compacted+1-s.from)
-	if err := h.eachChange(ctx, s.from, compacted, s.add); isLoss(err) {
-		return compacted, nil
-	} else if err != nil {
-		return 0, err
+	if err := h.eachChange(ctx, s.from, compacted, s.add); err != nil {
+		return err
 	}
 	s.sift()
 	// Each revision has a change. One that showed none is part of a jump, which no watch may cross.
@@ -60,16 +75,16 @@ func (h *History) SkipCompacted(ctx context.Context, cursors []Cursor) (compacte
 			c.Next = compacted
 		}
 	}
-	return compacted, nil
+	return nil
 }
 
 // eachChange tells yield of every change from one revision through another, in any order. The key is only lent.
-func (h *History) eachChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+func (h *History) eachChange(ctx context.Context, from, through int64, yield func(keyChange)) error {
 	for from <= through {
 		records, inMemory := h.Recent(from)
 		for _, record := range records[:min(int64(len(records)), through+1-from)] {
 			for i := range record.Changes {
-				yield(record.Changes[i].Key, record.Revision)
+				yield(keyChange{record.Changes[i].Key, record.Revision, record.Changes[i].Deleted()})
 			}
 		}
 		if from += int64(len(records)); inMemory && len(records) == 0 {
@@ -87,7 +102,7 @@ func (h *History) eachChange(ctx context.Context, from, through int64, yield fun
 	return nil
 }
 
-func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yield func(keyChange)) error {
 	if err := h.searching.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -95,7 +110,7 @@ func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yi
 	return h.withManifests(ctx, from, through, func() {}, func(m head.Manifest, from, through int64) error {
 		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {
 			for _, c := range changes {
-				yield(key, c.Revision)
+				yield(keyChange{key, c.Revision, c.Kind == archive.Deleted})
 			}
 		})
 	})
@@ -114,14 +129,16 @@ type sieve struct {
 type keyChange struct {
 	key      []byte
 	revision int64
+	deleted  bool
 }
 
-func (s *sieve) add(key []byte, revision int64) {
-	if s.seen[revision-s.from] = true; revision == s.compacted {
+func (s *sieve) add(c keyChange) {
+	if s.seen[c.revision-s.from] = true; c.revision == s.compacted {
 		return
 	}
-	s.changes = append(s.changes, keyChange{bytes.Clone(key), revision})
-	if s.bytes += len(key) + siftedChangeBytes; s.bytes > siftedBytesMax {
+	c.key = bytes.Clone(c.key)
+	s.changes = append(s.changes, c)
+	if s.bytes += len(c.key) + siftedChangeBytes; s.bytes > siftedBytesMax {
 		s.sift()
 	}
 }
@@ -132,7 +149,7 @@ func (s *sieve) sift() {
 	s.quiet = slices.DeleteFunc(s.quiet, func(c *Cursor) bool {
 		i, _ := slices.BinarySearchFunc(s.changes, c.Range.Start, func(k keyChange, key []byte) int { return bytes.Compare(k.key, key) })
 		for ; i < len(s.changes) && c.Range.Contains(s.changes[i].key); i++ {
-			if s.changes[i].revision >= c.Next {
+			if k := s.changes[i]; k.revision >= c.Next && (k.deleted && !c.NoDelete || !k.deleted && !c.NoPut) {
 				return true
 			}
 			if looks++; looks%keysBetweenYields == 0 {
