@@ -3,6 +3,8 @@ package frontend
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -18,7 +20,16 @@ type certified struct {
 	checked *tls.Config // the last that they passed
 }
 
-// closeRevoked closes each connection whose certificate has been revoked, or whose CA has been removed, until Stop.
+var errExpired = errors.New("its certificate has expired")
+
+// expired reports whether each chain has a certificate that a handshake would no longer take.
+func (c *certified) expired(now time.Time) bool {
+	return !slices.ContainsFunc(c.chains, func(chain []*x509.Certificate) bool {
+		return !slices.ContainsFunc(chain, func(cert *x509.Certificate) bool { return now.After(cert.NotAfter) })
+	})
+}
+
+// closeRevoked closes each connection whose certificate has expired or been revoked, or whose CA has been removed, until Stop.
 func (s *Frontend) closeRevoked() {
 	if s.options.TLS == nil || s.options.TLS.GetConfigForClient == nil {
 		return
@@ -27,17 +38,19 @@ func (s *Frontend) closeRevoked() {
 		config, err := s.options.TLS.GetConfigForClient(nil)
 		if err != nil { // a list that is half written must not cut off a whole fleet
 			s.warnings.Do(func() { s.options.Logger.Error("refusing every new connection from clients", "error", err) })
-			continue
 		}
+		now := time.Now()
 		for c, shown := range s.connections.certified.Range {
 			c, shown := c.(*connection), shown.(*certified)
-			if shown.checked == config {
-				continue
+			var refusal error
+			if shown.expired(now) {
+				refusal = errExpired
+			} else if err == nil && shown.checked != config {
+				shown.checked, refusal = config, config.VerifyConnection(tls.ConnectionState{VerifiedChains: shown.chains})
 			}
-			shown.checked = config
-			if err := config.VerifyConnection(tls.ConnectionState{VerifiedChains: shown.chains}); err != nil {
+			if refusal != nil {
 				s.options.ObserveDenial(auth.DeniedHandshake)
-				s.logRefusal(c, err)
+				s.logRefusal(c, refusal)
 				c.Conn.Close() // whoever serves the socket then fails to read it, and closes c
 			}
 		}

@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
 	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
@@ -92,4 +94,27 @@ func TestAProxyTakesUpNewFilesForTheNodes(t *testing.T) {
 	}
 	_, err := dial(t, clientv3.Config{}, address).Put(t.Context(), "key", "")
 	must(t, err)
+}
+
+func TestAConnectionEndsWithItsCertificate(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(time.Minute, cancel).Stop() // at a deadline, the server would end the stream too
+	ca := certstest.NewCA(t)
+	_, address := serveWithCA(t, ca)
+	var stream pb.Watch_WatchClient
+	var shown certstest.Cert
+	for life := 2 * time.Second; stream == nil && ctx.Err() == nil; life *= 2 { // a busy machine may not connect in time
+		shown = ca.IssueUntil(time.Now().Add(life))
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(ca.Client(shown))))
+		must(t, err)
+		defer conn.Close()
+		if opened, err := pb.NewWatchClient(conn).Watch(ctx); err == nil && errorOf(askFor(opened)) == nil {
+			stream = opened
+		}
+	}
+	must(t, ctx.Err())
+	if _, err := stream.Recv(); err == nil || ctx.Err() != nil || time.Now().Before(shown.Leaf.NotAfter) {
+		t.Errorf("the certificate lasts until %v, and the stream ended with %v", shown.Leaf.NotAfter, err)
+	}
 }

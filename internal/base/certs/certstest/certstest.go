@@ -48,9 +48,10 @@ func (ca *CA) Issue(name string) Cert {
 }
 
 // IssueExpired returns a certificate whose time is over.
-func (ca *CA) IssueExpired() Cert {
-	return ca.sign(&x509.Certificate{NotAfter: time.Now().Add(-time.Minute)})
-}
+func (ca *CA) IssueExpired() Cert { return ca.IssueUntil(time.Now().Add(-time.Minute)) }
+
+// IssueUntil returns a certificate that expires then, and names nobody.
+func (ca *CA) IssueUntil(end time.Time) Cert { return ca.sign(&x509.Certificate{NotAfter: end}) }
 
 // Client returns the TLS of a client that trusts ca, and shows certs.
 func (ca *CA) Client(certs ...Cert) *tls.Config {
