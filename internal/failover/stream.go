@@ -363,14 +363,18 @@ func (s *stream) receive(m any) error {
 		}
 		s.err = err
 	}
+	if cause := context.Cause(s.ctx); s.outlet != nil && status.Code(cause) == codes.Unavailable { // as when a proxy stops
+		s.err = cause
+	}
 	s.end()
 	return s.err
 }
 
 // movesCheaply reports whether s would have nothing to replay if it moved after that response. It needs the lock.
 func (s *stream) movesCheaply(response any) bool {
-	if r, ok := response.(*pb.WatchResponse); ok {
-		return r.WatchId == extension.CheckpointID && !s.position.waiting()
+	if p, ok := s.position.(*watchPosition); ok { // a request for progress may never be answered, and resume makes it again
+		r, _ := response.(*pb.WatchResponse)
+		return r.GetWatchId() == extension.CheckpointID && len(p.creating)+len(p.restoring) == 0
 	}
 	_, renews := s.position.(*keepAlivePosition)
 	return renews

@@ -30,7 +30,7 @@ type watchPosition struct {
 	restoring []*watch         // those that the present leg has yet to confirm, in order
 	creating  []*creation      // the caller's own requests, which come after those
 	bytes     int              // the weight of creating
-	progress  int              // requests for a notice that have not been answered
+	progress  int              // requests for a notice that may not have been answered: a node drops some, and answers several as one
 
 	nextID int64 // from which the next leg's node is to number new watches; only the receiver changes it
 
