@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
@@ -77,6 +79,75 @@ func TestAFinalNoticeStopsShortOfEventsThatWereNotSent(t *testing.T) {
 		}
 		if slices.Sort(got); !slices.Equal(got, []string{"1 progress 6", "2 progress 3"}) {
 			r.t.Errorf("got %q", got)
+		}
+	})
+}
+
+// lagging returns a client with one watch, which has had nothing and waits for the bucket until mend is called.
+func (r rig) lagging() (c *client, mend func()) {
+	r.Away(func() {
+		r.Put("a", "")
+		r.Put("a", "")
+	})
+	r.Bucket.Disturb(func() error { return errors.New("no answer") })
+	c = r.connect()
+	c.watch(Request{Range: prefix("a"), Start: 2})
+	c.expect("1 created at 3")
+	return c, func() { r.Bucket.Disturb(func() error { return nil }) }
+}
+
+func TestTheHeaderOfACancellationOrARefusalPassesOverNoEvent(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		c, _ := r.lagging()
+		live := c.watch(Request{Range: prefix("b")})
+		r.Put("other", "")
+		c.expect("2 created at 3")
+		c.must(c.Watch(r.t.Context(), Request{ID: live, Range: prefix("a"), Start: 3}))
+		c.must(c.Cancel(r.t.Context(), 1))
+		c.must(c.Cancel(r.t.Context(), live))
+		settle()
+		for i, want := range []int64{2, 1, 4} {
+			if got := c.got[i]; !got.Canceled || got.Revision != want {
+				r.t.Errorf("%q has revision %d, not %d", describe(got), got.Revision, want)
+			}
+		}
+	})
+}
+
+func TestTheAnswerToAProgressRequestReachesNoLaterWatch(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		c, mend := r.lagging()
+		c.must(c.RequestProgress(r.t.Context()))
+		c.watch(Request{Range: prefix("b")})
+		c.expect("2 created at 3")
+		mend()
+		c.expect("1 PUT a@2", "1 PUT a@3", "1 progress 3")
+		c.must(c.RequestProgress(r.t.Context()))
+		c.watch(Request{Range: prefix("c")})
+		c.expect("-1 progress 3", "3 created at 3")
+	})
+}
+
+func TestAWatchThatDamageHasEndedIsRefusedOnAnyStreamForAWhile(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		for range 3 {
+			r.Put("a", "")
+			r.Flush()
+		}
+		r.Lose(r.Chunks()[1])
+		refused := func(start int64) bool {
+			c := r.connect()
+			c.HidesReasons = true
+			c.watch(Request{Range: prefix("a"), Start: start})
+			time.Sleep(casualtyKept / 8)
+			synctest.Wait()
+			return c.got[0].Canceled
+		}
+		if got, want := []bool{refused(2), refused(3), refused(3), refused(4)}, []bool{false, true, true, false}; !slices.Equal(got, want) {
+			r.t.Errorf("refused: %v", got)
+		}
+		if settle(); refused(3) {
+			r.t.Error("the bucket is never read again")
 		}
 	})
 }

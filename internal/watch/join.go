@@ -29,7 +29,7 @@ func (h *Hub) place(watchers []*watcher) {
 		switch behind := h.live.next - w.next; {
 		case behind <= 0:
 			h.goLive(w)
-		case behind > joinChangesMax, w.PrevKV && w.next < compacted: // the latter would lack previous versions, so a pass ends it
+		case behind > joinChangesMax, w.PrevKV && w.next < compacted: // the latter would lack previous versions, so a pass gives it up
 			h.replay.submit(w)
 		default:
 			near, from = append(near, w), min(from, w.next)

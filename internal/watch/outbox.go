@@ -221,7 +221,7 @@ func (s *Stream) queueEvents(w *watcher, p parcel, share share) bool {
 	r.Revision, r.Events = p.last, append(r.Events, events...)
 	r.needsValues = r.needsValues || slices.ContainsFunc(events, Event.needsValue)
 	s.charge(r, size)
-	w.quiet = false
+	w.quiet, w.offered = false, p.last
 	return true
 }
 

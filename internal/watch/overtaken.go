@@ -9,8 +9,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
-// overtaken holds watchers that a compaction passed while they were between nodes, until history has told
-// whether they missed anything. A failover brings thousands, so all that have gathered are looked up at once.
+// overtaken holds watchers that a compaction has passed, here or between nodes, until history has told whether they
+// missed anything. Only that ends a running watch as compacted. A failover brings thousands,
+// so all that have gathered are looked up at once.
 type overtaken struct {
 	wake chan struct{}
 
@@ -18,9 +19,9 @@ type overtaken struct {
 	watchers []*watcher
 }
 
-// admit passes on a watcher that comes from another node.
+// admit passes on a watcher that may be behind a compaction.
 func (h *Hub) admit(w *watcher) {
-	if w.next >= h.history.Current().Compacted() {
+	if w.next >= h.history.Oldest() {
 		h.post(task{place: w})
 		return
 	}
@@ -48,16 +49,15 @@ func (o *overtaken) run(ctx context.Context, h *Hub) {
 
 		cursors := make([]history.Cursor, len(watchers))
 		for i, w := range watchers {
-			cursors[i] = history.Cursor{Range: w.Range, Next: w.next}
+			cursors[i] = history.Cursor{Range: w.Range, NoPut: w.NoPut, NoDelete: w.NoDelete, Next: w.next}
 		}
-		compacted, err := h.history.SkipCompacted(ctx, cursors)
+		oldest, err := h.history.SkipCompacted(ctx, cursors)
 		for i, w := range watchers {
-			if w.next = cursors[i].Next; err == nil && w.next < compacted {
-				w.stream.cancelWith(w, Response{CompactRevision: compacted})
+			if w.next = cursors[i].Next; err == nil && w.next < oldest {
+				w.stream.cancelWith(w, Response{CompactRevision: oldest})
 			} else {
-				// In replay from the compaction, the next one would end it though it had missed nothing.
-				w.next, _ = h.history.TryNextChange(w.Range, w.next, skipKeysFree)
-				h.admit(w) // there may have been another compaction
+				w.next, _ = h.history.TryNextChange(w.Range, w.next, skipKeysFree) // which spares it a replay
+				h.admit(w)                                                         // there may have been another compaction
 			}
 		}
 		if err != nil && ctx.Err() == nil {

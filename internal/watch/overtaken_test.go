@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAWatcherFromAnotherNodeWaitsForTheBucketToTellWhatItHasMissed(t *testing.T) {
@@ -77,7 +77,6 @@ func TestAQuietWatcherThatHasSkippedACompactionIsOutOfReachOfTheNext(t *testing.
 }
 
 func TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced(t *testing.T) {
-	known.Bug(t, "F93", "compacted to")
 	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
 		admitted := r.Put("other", "")
 		c := r.connect()
@@ -92,6 +91,70 @@ func TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced(t *testing.T)
 		r.hub.post(task{place: w})
 		r.Put("quiet", "")
 		c.expect("1 created at 2", "1 PUT quiet@5")
+	})
+}
+
+func TestOnlyAWatcherThatWasOwedSomethingEndsWhenItsNodeSkipsPastACompaction(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		c := r.connect()
+		c.watch(Request{Range: prefix("quiet"), PrevKV: true})
+		c.watch(Request{Range: prefix("busy")})
+		c.expect("1 created at 1", "2 created at 1")
+		r.Away(func() {
+			r.Put("busy", "")
+			r.Put("other", "")
+			r.Compact(r.Put("other", ""))
+		})
+		c.expect("2 compacted to 4")
+		r.Put("quiet", "")
+		c.expect("1 PUT quiet@5")
+	})
+}
+
+func TestAWatcherIsNotOwedTheCompactedChangesThatItFilters(t *testing.T) {
+	for name, recentBytes := range map[string]int64{"in memory": 0, "in the bucket": 1} {
+		t.Run(name, func(t *testing.T) {
+			run(t, historytest.Options{RecentBytes: recentBytes}, Options{}, func(r rig) {
+				r.Put("deleted", "")
+				r.Put("put", "")
+				r.Delete("deleted", "")
+				r.Compact(r.Put("other", ""))
+				r.Flush()
+				settle()
+				c := r.connect()
+				for _, key := range []string{"put", "deleted"} {
+					c.watch(Request{Range: prefix(key), Start: 3, Running: true, NoPut: true})
+					c.watch(Request{Range: prefix(key), Start: 3, Running: true, NoDelete: true})
+				}
+				settle()
+				c.sortByID()
+				c.expect("1 created at 5", "2 created at 5", "2 compacted to 5", "3 created at 5", "3 compacted to 5", "4 created at 5")
+			})
+		})
+	}
+}
+
+func TestDamageLeavesInDoubtOnlyTheOvertakenWatchersThatNeedIt(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		r.Away(func() {
+			for range 6 {
+				r.Put("other", "")
+				r.Flush()
+			}
+			r.Compact(r.Put("other", ""))
+		})
+		lost := r.Chunks()[1]
+		r.Lose(lost)
+		var cursors []history.Cursor
+		for next := int64(2); next < 8; next++ {
+			cursors = append(cursors, history.Cursor{Range: prefix("quiet"), Next: next})
+		}
+		oldest, err := r.History.SkipCompacted(r.t.Context(), cursors)
+		for i, c := range cursors {
+			if from := int64(2 + i); err != nil || (c.Next == oldest) != (from > lost.Last.Revision) {
+				r.t.Errorf("with revision %d lost, a cursor has gone from %d to %d: %v", lost.Last.Revision, from, c.Next, err)
+			}
+		}
 	})
 }
 

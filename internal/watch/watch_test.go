@@ -302,7 +302,7 @@ func TestClosingAStreamFreesAllThatItHeld(t *testing.T) {
 		settle()
 		ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 		defer cancel()
-		if err := s.Refuse(ctx, errEmptyRange); !errors.Is(err, context.DeadlineExceeded) {
+		if err := s.Refuse(ctx, 0, errEmptyRange); !errors.Is(err, context.DeadlineExceeded) {
 			r.t.Fatalf("a client that reads nothing got another response queued: %v", err)
 		}
 		s.Close()

@@ -55,19 +55,10 @@ func (p *Policy) Apply(e *Edit) *Policy {
 			roles[name] = newRole(definition)
 		}
 	}
-	since := map[string]*uint64{}
-	for name, u := range e.Users {
-		if u == nil {
-			since[name] = nil
-		} else if p.User(name) == nil {
-			since[name] = new(e.Revision)
-		}
-	}
 	next := *p
 	next.settings = e.Settings
 	next.users.edit(e.Users)
 	next.roles.edit(roles)
-	next.since.edit(since)
 	return &next
 }
 

@@ -24,7 +24,6 @@ type Policy struct {
 	settings Settings
 	users    table[authpb.User]
 	roles    table[role]
-	since    table[uint64] // see UserSince
 }
 
 // Settings are all of a Policy but its users and roles.
@@ -57,15 +56,6 @@ func (p *Policy) Precedes(revision uint64, enabled bool) bool {
 
 // User returns the named user, or nil. Its roles are sorted.
 func (p *Policy) User(name string) *authpb.User { return p.users.get(name) }
-
-// UserSince tells a user from an earlier one of that name. It returns the revision at which this node first had them,
-// or 0 if there is no such user. It is not stored, so a policy that was loaded whole has later ones.
-func (p *Policy) UserSince(name string) uint64 {
-	if since := p.since.get(name); since != nil {
-		return *since
-	}
-	return 0
-}
 
 // Role returns the named role, or nil.
 func (p *Policy) Role(name string) *authpb.Role {

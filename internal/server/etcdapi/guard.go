@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
-	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -29,7 +27,7 @@ var errLeftBehind = status.Error(codes.Unavailable, "cairn: the cluster is going
 // A watchGuard ends those of a stream's watches that are no longer permitted. Events are checked as they
 // are sent, so none from after a revocation gets out, and recheckWatches looks at the watches that have none.
 //
-// A watch goes by the rights of the user who opened its stream. As in etcd, it outlives their token and their password.
+// A watch goes by the rights of the user who opened its stream. It outlives their token's expiry, but not their password.
 type watchGuard struct {
 	server   *Server
 	ctx      context.Context
@@ -38,37 +36,7 @@ type watchGuard struct {
 	stays    bool // see staysKey
 	stranger bool // its watches are checked even while authentication is off
 
-	owner  atomic.Pointer[streamOwner]
 	spared atomic.Pointer[auth.Policy] // one that was found to permit some watch of the stream
-}
-
-// A streamOwner is the user who opened a stream, and the salt of that time. Another salt means
-// that authentication has been turned off and on again, after which everybody must sign in anew.
-type streamOwner struct {
-	name  string
-	since uint64 // tells them from a later user of that name
-	salt  []byte
-}
-
-func (o *streamOwner) isIn(p *auth.Policy) bool {
-	return bytes.Equal(o.salt, p.Salt()) && o.since == p.UserSince(o.name)
-}
-
-// user returns whose rights the stream has.
-func (g *watchGuard) user(state *store.State) (auth.Caller, auth.Refusal) {
-	if owner := g.owner.Load(); owner != nil && owner.isIn(state.Policy()) {
-		return auth.Caller{Name: owner.name}, auth.Allowed
-	}
-	caller, refusal := g.server.checkAccess(g.ctx, state, anyUser)
-	if refusal == auth.Allowed {
-		g.admit(state, caller)
-	}
-	return caller, refusal
-}
-
-// admit notes that a state has let the stream's caller in.
-func (g *watchGuard) admit(state *store.State, caller auth.Caller) {
-	g.owner.Store(&streamOwner{caller.Name, state.Policy().UserSince(caller.Name), state.Policy().Salt()})
 }
 
 // check returns watch.Forbidden if a watch of these keys must end while others go on.
@@ -81,7 +49,7 @@ func (g *watchGuard) check(keys entry.KeyRange) error {
 	if !policy.Enabled() && !g.stranger {
 		return nil
 	}
-	user, refusal := g.user(state)
+	user, refusal := g.server.checkAccess(g.ctx, state, anyUser)
 	if refusal != auth.Allowed {
 		return errNotPermitted(refusal)
 	}
@@ -98,14 +66,15 @@ func (g *watchGuard) check(keys entry.KeyRange) error {
 
 const errWatchForbidden = watch.Forbidden("cairn: this watch is no longer permitted: etcdserver: permission denied")
 
-const notPermitted = "cairn: a watch on this stream is no longer permitted: "
+// forOneWatch begins the error with which a stream ends, so that its client resumes it and is told of the watches that are refused.
+const forOneWatch = "cairn: a watch on this stream "
 
 func errNotPermitted(refusal auth.Refusal) error {
-	return status.Error(codes.Unavailable, notPermitted+status.Convert(refusal.Err()).Message())
+	return status.Error(codes.Unavailable, forOneWatch+"is no longer permitted: "+status.Convert(refusal.Err()).Message())
 }
 
-func isNotPermitted(err error) bool {
-	return strings.HasPrefix(status.Convert(err).Message(), notPermitted)
+func isForOneWatch(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), forOneWatch)
 }
 
 func (s *Server) recheckWatches() {

@@ -39,12 +39,12 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
 	out.workarounds = workarounds.For(out.UserAgent())
 	stream.Shortcut, stream.HoldsAnswers = out, true
-	stream.Resumable = extension.IsResumable(ctx)
+	stream.Resumable, stream.HidesReasons = extension.IsResumable(ctx), workarounds.HidesReasons(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
-		in := watchReceiver{Server: s.Server, ctx: ctx, call: out.Call, stream: stream, guard: g}
+		in := watchReceiver{Server: s.Server, ctx: ctx, call: out.Call, stream: stream}
 		if err := in.run(out.workarounds.ReadAhead(ctx, cancel, conn.Recv, out.Retain)); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
@@ -55,7 +55,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
 	// A resumable stream has checkpoints. But the last may be behind a compaction, which matters if etcd's client must resume it.
-	if status.Code(err) == codes.Unavailable && conn.Context().Err() == nil && (!stream.Resumable || isNotPermitted(err)) {
+	if status.Code(err) == codes.Unavailable && out.Context().Err() == nil && (!stream.Resumable || isForOneWatch(err)) {
 		for _, notice := range stream.FinalNotices() {
 			if out.send(&notice) != nil {
 				break
@@ -157,6 +157,9 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
+	}
+	if r.Canceled && !r.Created && r.Reason != "" && w.stream.HidesReasons {
+		return status.Error(codes.Unavailable, forOneWatch+"cannot go on: "+r.Reason)
 	}
 	if r.Range != nil {
 		if err := w.guard.check(*r.Range); err != nil {

@@ -33,7 +33,6 @@ type watchReceiver struct {
 	ctx    context.Context
 	call   *grpcserver.Call
 	stream *watch.Stream
-	guard  *watchGuard
 
 	requests int // have been received
 	// synced is how many of them had arrived before the last linearizable read that succeeded began.
@@ -94,11 +93,11 @@ func (s *watchReceiver) catchUpWithRequest() error {
 
 // authorizeWatch is authorize that waits for a leader if it needs one. It returns why the watch is refused, or else why the stream must end.
 func (s *watchReceiver) authorizeWatch(may rule) (refusal, err error) {
-	ctx, state := forgetCaller(s.ctx), s.history.Current()
-	caller, outcome := s.checkAccess(ctx, state, may)
+	ctx := forgetCaller(s.ctx)
+	_, outcome := s.checkAccess(ctx, s.history.Current(), may)
 	for outcome != auth.Allowed {
 		s.stream.SendAnswers()
-		if state, caller, refusal = s.authorize(ctx, may); refusal == nil {
+		if _, _, refusal = s.authorize(ctx, may); refusal == nil {
 			break
 		} else if !errors.Is(refusal, rpctypes.ErrGRPCTimeout) {
 			return refusal, nil
@@ -106,7 +105,7 @@ func (s *watchReceiver) authorizeWatch(may rule) (refusal, err error) {
 			return nil, err
 		}
 	}
-	s.guard.admit(state, caller)
+	s.checkAccess(s.ctx, s.history.Current(), anyone) // which remembers a caller of whom this node had not heard when the stream began
 	return nil, nil
 }
 
@@ -118,11 +117,11 @@ func (s *watchReceiver) authorizeWatch(may rule) (refusal, err error) {
 func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 	ctx, stream := s.ctx, s.stream
 	if r.StartRevision < 0 {
-		return stream.Refuse(ctx, rpctypes.ErrCompacted)
+		return stream.Refuse(ctx, r.StartRevision, rpctypes.ErrCompacted)
 	}
 	foreign := func() bool { return entry.JumpedAhead(r.StartRevision, s.history.Current().Revision()) }
 	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
-		return stream.Refuse(ctx, errMayBeBehind)
+		return stream.Refuse(ctx, r.StartRevision, errMayBeBehind)
 	}
 	if m, ok := s.backend.(Mirror); ok && foreign() { // it may have yet to see a recovery
 		stream.SendAnswers()
@@ -148,7 +147,7 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 			return errAnonymousStream
 		}
 		s.tokenRefused = s.tokenRefused || expired
-		return stream.Refuse(ctx, refusal)
+		return stream.Refuse(ctx, r.StartRevision, refusal)
 	}
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
 		stream.Account, _ = s.ClientFor(ctx)

@@ -12,11 +12,12 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -24,6 +25,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
 var (
@@ -110,25 +114,23 @@ func TestARevocationEndsOnlyTheWatchThatLostItsRight(t *testing.T) {
 	}
 }
 
-func TestANewPasswordEndsNoWatchButTheOldTokenStartsNone(t *testing.T) {
+func TestANewPasswordEndsTheStreamsOfTheOldOne(t *testing.T) {
 	t.Parallel()
-	atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
-		administer(t, w.node, newPassword)
-		w.requireRunning("key")
-		if r, err := askFor(w); r.GetCancelReason() != rpctypes.ErrGRPCInvalidAuthToken.Error() {
-			t.Fatalf("a new watch: %v, %v", r, err)
-		}
-		w.requireRunning("sibling")
-
-		administer(t, w.node, revokeSibling)
-		w.put("sibling")
-		w.requireSiblingCanceled()
-		administer(t, w.node, auth.Change{Op: auth.DeleteUser, User: "alice"})
-		w.put("key")
-		if r, err := w.Recv(); status.Code(err) != codes.Unavailable {
-			t.Errorf("after the user was deleted: %v, %v", r, err)
-		}
-	})
+	for _, busy := range []bool{true, false} {
+		atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
+			if administer(t, w.node, newPassword); busy {
+				w.put("key")
+			}
+			for {
+				r, err := w.Recv()
+				if len(r.GetEvents()) > 0 || err != nil && status.Code(err) != codes.Unavailable {
+					t.Fatalf("after the new password: %v, %v", r, err)
+				} else if err != nil {
+					return
+				}
+			}
+		})
+	}
 }
 
 func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testing.T) {
@@ -153,19 +155,53 @@ func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testin
 	}
 }
 
+// byEachRoute runs a test with etcd's Go client at two nodes, through a proxy, and in package client.
+func byEachRoute(t *testing.T, test func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client)) {
+	for _, route := range []string{"nodes", "proxy", "package"} {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(node *apitest.Node, config clientv3.Config) *clientv3.Client {
+				for range 2 {
+					_, address := node.Serve(t, node, etcdapi.Options{})
+					config.Endpoints = append(config.Endpoints, address)
+				}
+				switch config.Logger = zap.NewNop(); route {
+				case "proxy":
+					config.Endpoints = []string{start(t, proxy.Config{Endpoints: config.Endpoints})}
+				case "package":
+					config.DialOptions = client.DialOptions()
+				}
+				c, err := clientv3.New(config)
+				must(t, err)
+				t.Cleanup(func() { c.Close() })
+				return c
+			})
+		})
+	}
+}
+
+// lastError reads a watch to its end.
+func lastError(watch clientv3.WatchChan) (err error) {
+	for r := range watch {
+		err = r.Err()
+	}
+	return err
+}
+
 // It hides why a watch was canceled, but not why one was refused.
-func TestTheStockClientLearnsOfALostRightWhenItWatchesAgain(t *testing.T) {
+func TestTheStockClientIsToldOfALostRightAndKeepsItsOtherWatches(t *testing.T) {
 	t.Parallel()
+	byEachRoute(t, loseARight)
+}
+
+func loseARight(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
 	node, ctx := populated(t), t.Context()
 	administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
-	_, address := node.Serve(t, node, etcdapi.Options{})
-	alice := dial(t, clientv3.Config{Username: "alice", Password: "alice"}, address)
+	alice := connect(node, clientv3.Config{Username: "alice", Password: "alice"})
 	kept, lost := alice.Watch(ctx, "key"), alice.Watch(ctx, "sibling")
 	administer(t, node, revokeSibling)
-	for r := range lost {
-		if r.Err() == nil {
-			t.Errorf("after the revocation: %+v", r)
-		}
+	if err := lastError(lost); err == nil || !strings.Contains(err.Error(), "permission denied") {
+		t.Error("after the revocation:", err)
 	}
 	if r := <-alice.Watch(ctx, "sibling"); r.Err() == nil || !strings.Contains(r.Err().Error(), "permission denied") {
 		t.Errorf("the next attempt: %v", r.Err())
@@ -177,7 +213,30 @@ func TestTheStockClientLearnsOfALostRightWhenItWatchesAgain(t *testing.T) {
 	}
 }
 
-// That is how the guide says to cut off someone who has stolen a password. A script, or a node that lags, takes no time over it.
+func TestTheStockClientIsToldOfDamageAndKeepsItsOtherWatches(t *testing.T) {
+	t.Parallel()
+	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		for range 4 {
+			n.Put("a", "")
+			n.Flush()
+		}
+		lost := n.Chunks()[1]
+		n.Lose(lost)
+		c := connect(apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History), clientv3.Config{})
+		sound := c.Watch(t.Context(), "b", clientv3.WithRev(n.Revision()+1))
+		for range 2 {
+			if err := lastError(c.Watch(t.Context(), "a", clientv3.WithRev(2))); err == nil || !strings.Contains(err.Error(), objname.Chunk(lost)) {
+				t.Error("the watch that needs the chunk:", err)
+			}
+		}
+		if revision, r := n.Put("b", ""), <-sound; len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+			t.Errorf("the other watch: %+v, %v", r, r.Err())
+		}
+	})
+}
+
+// A script, or a node that lags, takes no time over it.
 func TestAWatchDoesNotPassToANewUserOfTheSameName(t *testing.T) {
 	t.Parallel()
 	atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
@@ -194,17 +253,18 @@ func TestAWatchDoesNotPassToANewUserOfTheSameName(t *testing.T) {
 // The watch could not be resumed there.
 func TestAWatchWhoseTokenHasEndedDoesNotMoveToAPreferredNode(t *testing.T) {
 	t.Parallel()
-	node := populated(t)
-	_, far := node.Serve(t, node, etcdapi.Options{})
+	var elapsed atomic.Int64
+	node, now := populated(t), func() time.Time { return time.Unix(1e9, elapsed.Load()) }
+	_, far := node.Serve(t, node, etcdapi.Options{Now: now})
 	late, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	address := start(t, proxy.Config{
 		Endpoints: []string{far, late.Addr().String()}, ClusterID: strconv.FormatUint(node.Cluster().ID, 16), API: frontend.Options{Zone: "near"},
 	})
 	stale := watchTwo(t, node, address)
-	administer(t, node, newPassword)
+	elapsed.Add(int64(10 * etcdapi.DefaultTokenTTL))
 	var denied atomic.Bool
-	near := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{Zone: "near", ObserveDenial: func(auth.Denial) { denied.Store(true) }})
+	near := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{Zone: "near", Now: now, ObserveDenial: func(auth.Denial) { denied.Store(true) }})
 	go near.Serve(late)
 	t.Cleanup(func() { near.Stop(t.Context()) })
 	// It asks that node for its status before it moves.

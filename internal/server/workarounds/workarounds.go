@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
@@ -71,6 +72,12 @@ func (w Set) AfterRefusal(r *pb.WatchResponse) error {
 
 // ResumesAfterAnyError reports whether the client would hide why its stream ended, and ask again without end.
 func (w Set) ResumesAfterAnyError() bool { return w.library == npmEtcd3 }
+
+// HidesReasons reports whether a watch stream is from etcd's Go client, which alone gives its version. If one
+// watch is canceled, that client closes its channel with no error. It resumes a stream that ends, and shows why a watch is then refused.
+func HidesReasons(ctx context.Context) bool {
+	return len(incoming.Values(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
+}
 
 // CountsAnswers reports whether each response that creates a watch must pass through Answer.
 func (w Set) CountsAnswers() bool { return w.impatience != nil }

@@ -73,6 +73,9 @@ func (w *watches) create(request *pb.WatchCreateRequest) {
 	w.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 	created := w.await(false, func(r *pb.WatchResponse) bool { return r.Created })
 	if created.Canceled {
+		if request.StartRevision > 0 { // no header passes over an event
+			created.Header.Revision = min(created.Header.Revision, max(request.StartRevision-1, 1))
+		}
 		return
 	}
 	if request.StartRevision > 0 { // as docs/guide/compatibility.md says; this is the response that Cairn's is compared with
@@ -81,19 +84,22 @@ func (w *watches) create(request *pb.WatchCreateRequest) {
 	w.open[created.WatchId] = request
 	if 0 < request.StartRevision && request.StartRevision < w.compacted {
 		w.await(false, func(r *pb.WatchResponse) bool { return r.Canceled })
-		w.end(created.WatchId)
+		w.end(created.WatchId, true)
 	}
 }
 
 func (w *watches) cancel(id int64) {
 	w.settle() // events that were on their way may be dropped
-	w.end(id)
+	w.end(id, false)
 }
 
-func (w *watches) end(id int64) {
+func (w *watches) end(id int64, ended bool) {
 	w.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
-	if w.open[id] != nil {
-		w.await(false, func(r *pb.WatchResponse) bool { return r.Canceled })
+	if request := w.open[id]; request != nil {
+		canceled := w.await(false, func(r *pb.WatchResponse) bool { return r.Canceled })
+		if ended { // no header passes over an event
+			canceled.Header.Revision = max(request.StartRevision-1, 1)
+		}
 	}
 	delete(w.open, id)
 	for _, s := range w.streams {
