@@ -48,6 +48,10 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 	if !p.Repeat && secondsLate(began, leaseMargin) == 0 {
 		return response, nil
 	}
+	if lease, alive := s.history.Current().Lease(response.ID); alive && lease.TTL != response.TTL {
+		response.TTL = 0 // its own has ended, and the id has been granted again
+		return response, nil
+	}
 	h := leaseHolder{server: s, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
 		response.TTL = min(response.TTL, renewed.TTL)
 		return nil

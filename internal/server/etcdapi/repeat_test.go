@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func requestID(n byte) store.RequestID { return store.RequestID{Nonce: [16]byte{n}, Since: 1} }
@@ -187,4 +188,25 @@ func TestARepeatedChangeOfRolesIsNotToldThatItWasDenied(t *testing.T) {
 	if _, applied := requestid.AppliedAt(err); !applied {
 		t.Error(err)
 	}
+}
+
+// repeatAGrantWhoseIDIsTaken requires TTL 0 of a grant for 60 s, whose lease has ended. Another caller then has its id.
+func repeatAGrantWhoseIDIsTaken(t *testing.T, othersTTL int64) {
+	f, ctx := serve(t), t.Context()
+	leases, grant := f.leases(), &pb.LeaseGrantRequest{ID: 7, TTL: 60}
+	must(leases.LeaseGrant(repeatOf(ctx, 1), grant))
+	must(f.Revoke(ctx, 7))
+	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 7, TTL: othersTTL}))
+	if ttl := must(leases.LeaseGrant(repeatOf(ctx, 1), grant)).TTL; ttl != 0 {
+		t.Errorf("the repeat was given another's lease, for %d s", ttl)
+	}
+}
+
+func TestARepeatedGrantIsNotGivenALaterLeaseWithAnotherTTL(t *testing.T) {
+	repeatAGrantWhoseIDIsTaken(t, 600)
+}
+
+func TestARepeatedGrantIsNotGivenALaterLeaseWithTheSameTTL(t *testing.T) {
+	known.Bug(t, "callers-1", "the repeat was given another's lease")
+	repeatAGrantWhoseIDIsTaken(t, 60)
 }
