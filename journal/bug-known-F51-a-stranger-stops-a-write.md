@@ -1,0 +1,21 @@
+# known-F51: another user can stop a write whose request id names nobody (open)
+
+**Found by** a test of an earlier fix, and shown again with real processes. [Its first page](bug-F51-a-stranger-stops-a-stored-id.md) narrowed it.
+
+**The two runs.** Bob resolves an id that names nobody, and of which the cluster has no record. Then a write arrives under it as Alice.
+
+1. Bob has read Alice's id, and wants to stop her. Her write must be applied.
+2. One program sent both, and its certificate was replaced between them. It was told "never", so the write must be refused.
+
+Every node sees the same in both. To apply the write makes "never" false in the second run, which is a wrong answer. To refuse it is this bug, in which every answer is true.
+The same two runs hold if Bob makes the very same request first: there the price would be a write that is applied twice.
+
+**An attempt: refuse such ids while there are users.** Then neither run can begin. With three lines in `allow`, eight more tests of internal/server/etcdapi failed, as they should. It refuses every write of a program that follows the manual's
+"In another language", and `WithID` wherever package `client` cannot see its user: with a token from a dial option, or behind a proxy that lends its identity. That ends promise 101 for all of them.
+What they would gain is safety from a user of the same cluster who learns 128 random bits before the write lands. It was not kept.
+
+**What is left to try.** The refusal, once `NewID` can ask a node for its caller's name, and with a release in which such ids only cause a warning.
+
+**What avoids it.** Name the sender in the id, as package `client` does when it can.
+
+**Tests.** `TestAStrangerDoesNotCallOffAWriteUnderAnIDThatNamesNobody` and `TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/server/etcdapi are marked.
