@@ -9,3 +9,4 @@ That deletes the stream's own idea of its owner, and the table that told a user 
 
 **Tests.** In internal/server/proxy, `TestANewPasswordEndsTheStreamsOfTheOldOne` failed before. It replaces the test that demanded the opposite. The case "a password set again" of `TestAQuietWatchOutlivesAChangeOfRights...` shows the honest client.
 `TestAWatchWhoseTokenHasEndedDoesNotMoveToAPreferredNode` ends its token by expiry, since a new password would end the watch.
+Two cases of the Python clients' comparison with etcd had a watch outlive its password. They are `TestPythonClientsGetNoEventAfterANewPassword` in test/compat/clients.

@@ -35,12 +35,10 @@ func TestPythonClientsAreToldTheSameByEtcdAndCairn(t *testing.T) {
 	for name, want := range map[string]string{
 		"grpc_late_answer":          "an event of a", // though it watches b
 		"grpc_missing_right":        "nothing",
-		"grpc_stale_token":          "nothing",
 		"gateway_compacted":         "nothing",
 		"gateway_missing_right":     "nothing",
 		"gateway_broken_connection": "nothing",
 		"gateway_another_history":   "nothing",
-		"gateway_new_password":      "an event of a", // which is no fault: the watch goes on
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBoth(t, func(t *testing.T, address string) {
@@ -48,6 +46,23 @@ func TestPythonClientsAreToldTheSameByEtcdAndCairn(t *testing.T) {
 				require.NoError(t, err, "%s", output)
 				require.Equal(t, want+"\n", string(output))
 			})
+		})
+	}
+}
+
+// On etcd a watch outlives its user's password.
+func TestPythonClientsGetNoEventAfterANewPassword(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]string{
+		"grpc_stale_token":     "^an (error|exception)",
+		"gateway_new_password": "^nothing", // as whenever its stream ends
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			address := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1}).Endpoints()[0]
+			output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "faults.py", name, address).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Regexp(t, want, string(output))
 		})
 	}
 }
