@@ -644,3 +644,17 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [stores-L4](bug-stores-L4-a-bad-sector-in-a-snapshot.md) One unreadable snapshot in a `file://` bucket kept the node from starting
 - [tools-2, tools-3](bug-tools-2-adopt-reopens-a-closed-home.md) `cairn adopt --from` made a second home from an original that had moved on
 - [tools-7](bug-tools-7-a-restore-overwrites-the-familys-ledger.md) A restore from a backup into the old prefix overwrote the family's ledger
+- [callers-1](bug-callers-1-a-repeated-grant-gets-anothers-lease.md) A repeated grant was given somebody else's lease (open in part)
+- [clients-E4](bug-clients-E4-a-progress-request-pins-a-stream.md) A progress request kept a watch stream from moving back to its zone
+- [clients-E8](bug-clients-E8-a-clean-stop-ends-quiet-watches.md) A clean restart ended stock clients' quiet watches as compacted
+- [known-F51](bug-known-F51-a-stranger-stops-a-write.md) Another user can stop a write whose request id names nobody (open)
+- [known-F93](bug-known-F93-a-compaction-ends-a-watch-in-replay.md) A quiet watch was ended by a compaction that came while it was in replay
+- [known-J16](bug-known-J16-a-channel-is-closed-with-no-error.md) etcd's Go client closed a watch's channel with no error
+- [record-A11](bug-record-A11-a-quiet-watch-ends-when-its-node-restores.md) A quiet watch ended as compacted when its node caught up from the bucket
+- [record-A7](bug-record-A7-a-filtered-watch-ends-as-compacted.md) A filtered watch ended as compacted, though it was owed nothing
+- [store-D4](bug-store-D4-progress-reaches-a-later-watch.md) The answer to a progress request reached a watch that was made after it
+- [store-D5](bug-store-D5-a-header-ahead-of-its-events.md) The header of a cancellation was ahead of the watch's events
+- [tools-5](bug-tools-5-undo-brings-back-a-dead-lock.md) `cairn undo` brought back a dead holder's lock if the lease's id had been granted again
+- [tools-6](bug-tools-6-verify-passes-an-emptied-prefix.md) `cairn verify` exited with 0 on a prefix that was emptied as it ran
+- [weakened-37](bug-weakened-37-a-watch-outlives-its-password.md) A watch outlived its user's password
+- [weakened-42](bug-weakened-42-a-connection-outlives-its-certificate.md) An open connection outlived its client's certificate
