@@ -658,3 +658,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [tools-6](bug-tools-6-verify-passes-an-emptied-prefix.md) `cairn verify` exited with 0 on a prefix that was emptied as it ran
 - [weakened-37](bug-weakened-37-a-watch-outlives-its-password.md) A watch outlived its user's password
 - [weakened-42](bug-weakened-42-a-connection-outlives-its-certificate.md) An open connection outlived its client's certificate
+- [N43](bug-known-N43-a-flipped-bit-in-the-format.md) A flipped bit in the head's format number (not reproduced)
+- [stores-L7](bug-stores-L7-close-left-connections.md) `embed`'s `Close` left goroutines and sockets

@@ -44,7 +44,7 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket URL: %w", err)
 	}
-	client, err := connect(l)
+	client, err := connect(ctx, l)
 	if err != nil {
 		return nil, err
 	}
@@ -53,10 +53,10 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 
 var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
 
-func connect(l remote.Location) (*container.Client, error) {
+func connect(ctx context.Context, l remote.Location) (*container.Client, error) {
 	quiet := policy.TelemetryOptions{Disabled: true}
 	options := &container.ClientOptions{ClientOptions: azcore.ClientOptions{
-		Transport: remote.Client(nil), Retry: policy.RetryOptions{MaxRetries: -1}, Telemetry: quiet,
+		Transport: remote.Client(ctx, nil), Retry: policy.RetryOptions{MaxRetries: -1}, Telemetry: quiet,
 	}}
 	if text := variable("AZURE_STORAGE_CONNECTION_STRING"); text != "" && len(l.Parameters) == 0 {
 		client, err := container.NewClientFromConnectionString(text, l.Bucket, options)

@@ -47,7 +47,7 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if !strings.Contains(endpoint, "://") {
 		endpoint = "http://" + endpoint
 	}
-	client := remote.Client(nil)
+	client := remote.Client(ctx, nil)
 	if strings.HasPrefix(strings.ToLower(endpoint), "https:") {
 		found, err := credentials.DetectDefault(&credentials.DetectOptions{
 			Scopes: []string{storage.DevstorageReadWriteScope}, Client: &http.Client{Timeout: remote.StallTimeout},

@@ -77,13 +77,15 @@ func open(ctx context.Context, url string) (*store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load AWS configuration: %w", err)
 	}
-	renew := func(o *s3.Options) { o.Credentials = renewing(ctx, o.Credentials, load) }
-	return &store{l, s3.NewFromConfig(shared, l.configure, renew), newDialect(), remote.WarnOfVersions(ctx)}, nil
+	bind := func(o *s3.Options) {
+		o.HTTPClient = remote.Client(ctx, o.HTTPClient.(*awshttp.BuildableClient).GetTransport())
+		o.Credentials = renewing(ctx, o.Credentials, load)
+	}
+	return &store{l, s3.NewFromConfig(shared, l.configure, bind), newDialect(), remote.WarnOfVersions(ctx)}, nil
 }
 
 func (l location) configure(o *s3.Options) {
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
-	o.HTTPClient = remote.Client(o.HTTPClient.(*awshttp.BuildableClient).GetTransport())
 	// Not every store knows the SDK's checksums. Put chooses its own, and what we read carries one.
 	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired

@@ -18,7 +18,7 @@ import (
 const Forms = "s3://BUCKET/PREFIX[?endpoint=URL], gs://BUCKET/PREFIX, azblob://CONTAINER/PREFIX?account=NAME or file:///PATH"
 
 // Open returns the bucket that url names. It sends the store no request: [bucket.Probe] finds out whether the bucket is usable.
-// Credentials are renewed in the background until ctx ends.
+// Until ctx ends, credentials are renewed in the background, and idle connections are kept.
 func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err := stray.Check("the bucket's URL", url); err != nil {
 		return nil, err

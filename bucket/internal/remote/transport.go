@@ -38,8 +38,9 @@ const (
 var errStalled = errors.New("the connection stalled")
 
 // Client returns the client for a store's requests, which it sends through pool. If that is nil it makes one.
+// Its idle connections are closed when life ends.
 // It follows no redirect: a signature holds for one host, and a get that followed would hide that puts cannot.
-func Client(pool *http.Transport) *http.Client {
+func Client(life context.Context, pool *http.Transport) *http.Client {
 	if pool == nil {
 		pool = &http.Transport{Proxy: http.ProxyFromEnvironment}
 	}
@@ -53,6 +54,7 @@ func Client(pool *http.Transport) *http.Client {
 	if pool.TLSClientConfig != nil {
 		pool.TLSClientConfig.NextProtos = nil // a pool that was cloned may still offer HTTP/2
 	}
+	context.AfterFunc(life, pool.CloseIdleConnections)
 	return &http.Client{Transport: transport{pool, StallTimeout}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 )
 
-func newPool() http.RoundTripper { return Client(nil).Transport.(transport).next }
+func newPool() http.RoundTripper { return Client(context.Background(), nil).Transport.(transport).next }
 
 // A dyingConn calls die in place of its second write.
 type dyingConn struct {
