@@ -86,6 +86,11 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 		return err
 	}
 	c.parted, c.identities, c.identity = entry.Index(parted[0]), source[0], source[1]
+	if c.identities == 0 {
+		if err := c.claimInherited(ctx); err != nil {
+			return err
+		}
+	}
 	if k, _ := c.catalog.lastClaim(); k.through <= c.catalog.tip() {
 		end, wall, err := c.backup.entryAt(ctx, &c.catalog, k.through)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -46,6 +47,28 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 		c.catalog.claims = append(c.catalog.claims, next)
 	}
 	return true, nil
+}
+
+// claimInherited claims each stretch that a copier which noted nothing has left, since that one may have reported any of it.
+func (c *Copier) claimInherited(ctx context.Context) error {
+	var through entry.Index
+	c.catalog.claims = nil
+	for _, b := range c.catalog.bases {
+		if through > 0 && b.At.Index <= through {
+			continue
+		}
+		through = c.catalog.reach(b.At.Index)
+		end, _, err := c.backup.entryAt(ctx, &c.catalog, through)
+		if err != nil {
+			return err
+		}
+		k := claim{through: through, from: b.At.Index, revision: end.Revision}
+		if err := c.backup.put(ctx, k.name(), nil); err != nil {
+			return err
+		}
+		c.catalog.claims = append(c.catalog.claims, k)
+	}
+	return nil
 }
 
 // noteTime records for how late a time h speaks. It was read no earlier than asked, and the backup has its tip.

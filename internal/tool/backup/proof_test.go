@@ -106,6 +106,30 @@ func TestABackupWithoutNotesIsReadAndContinuedAndAHoleInItIsAnError(t *testing.T
 	w.wantRevisions(1, w.state().Revision(), true)
 }
 
+func TestACopierThatTakesOverABackupWithoutNotesClaimsAllThatItFinds(t *testing.T) {
+	w := newWorld(t)
+	for range 2 {
+		w.dropHistory()
+		w.backUp()
+		w.write(2)
+		w.snapshot()
+		w.backUp()
+	}
+	w.remove(w.target, append(w.names(reachedPrefix), w.names(sourcePrefix)...)...)
+	w.write(1)
+	w.backUp()
+	if err := w.verify(w.target); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range w.names(dataPrefix + objname.ChunksPrefix) {
+		data, _, _ := w.target.Get(t.Context(), name)
+		if w.remove(w.target, name); !archive.IsDamage(w.verify(w.target)) {
+			t.Errorf("verify passes without %s", name)
+		}
+		must(w.target.Put(t.Context(), name, data, bucket.Condition{}))
+	}
+}
+
 func TestABackupOfAClusterWithNoWritesCanBeRestored(t *testing.T) { newWorld(t).backUp() }
 
 func TestAFollowingCopierReplacesWhatTheBackupHasLost(t *testing.T) {

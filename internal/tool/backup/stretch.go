@@ -123,12 +123,14 @@ func (b *Backup) surveyToRead(ctx context.Context) (r reading, err error) {
 	}
 	r.bases = slices.DeleteFunc(r.bases, func(s base) bool { return s.At.Index < r.expired })
 	// The first copiers noted nothing, so whatever one of them has put it may also have reported.
-	if source[0] == 0 && len(r.claims) == 0 && len(r.bases) > 0 {
+	if source[0] == 0 && len(r.bases) > 0 {
 		through := r.highest()
 		for _, l := range r.spoiled {
 			through = max(through, l.Last)
 		}
-		r.claims = []claim{{through: through, from: r.tip()}}
+		if last, _ := r.lastClaim(); through > last.through {
+			r.claims = append(r.claims, claim{through: through, from: r.tip()})
+		}
 	}
 	if r.keep, _, err = b.keep(ctx); err != nil {
 		return r, err
