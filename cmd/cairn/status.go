@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 )
 
@@ -55,6 +56,10 @@ func statusCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		c := status.Survey(ctx, v.Head, records)
+		// An operator often has an endpoint of their own. That matters only if the bucket alone speaks for the cluster.
+		if identity.IsNewEndpoint(outdated) && (!c.Released && c.At.Sub(c.Renewed) < v.Lease || c.Leader != "" || len(c.Voters) > 0) {
+			outdated = nil
+		}
 		if c.Outdated = outdated != nil; !*asJSON {
 			return errors.Join(c.WriteTable(cmd.OutOrStdout()), outdated)
 		}

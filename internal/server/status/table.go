@@ -101,7 +101,7 @@ func (c *Cluster) bucket() string {
 	at := fmt.Sprintf("at revision %d", c.Flushed)
 	switch {
 	case c.Outdated:
-		return "a copy, an original that has moved, or rolled back: it may lack confirmed writes"
+		return fmt.Sprintf("ends at revision %d, and may lack confirmed writes: it is not shown to be the home, with the newest head", c.Flushed)
 	case slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Report != nil }):
 		return fmt.Sprintf("%s, %d behind the newest committed", at, c.Committed-c.Flushed)
 	case len(c.Voters) == 0:

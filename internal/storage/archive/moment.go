@@ -67,7 +67,7 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 		}
 		switch last, err := a.lastEntryBy(ctx, v.Manifest, at); {
 		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
-		case err != nil || last < v.Tip.Index && (!present || len(v.Voters) > 0):
+		case err != nil || last < v.Tip.Index:
 			return err
 		case loss != nil:
 			return fmt.Errorf("%s is %w: %w", moment, ErrNotRetained, explainHead(v, loss))
@@ -75,7 +75,10 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 			return fmt.Errorf("%s is %w: it is in the future", moment, ErrNotRetained)
 		case !present && at.After(asked) && waited <= stampSlack: // writes may yet be confirmed by then
 		case len(v.Voters) == 0:
-			return home(ctx, &v.Head)
+			// Where the bucket is in doubt, a leader that runs there can still show it.
+			if err := home(ctx, &v.Head); !errors.Is(err, ErrNotRetained) || v.Released || v.Holder == (head.Member{}) || waited > v.Lease {
+				return err
+			}
 		case waited > v.Lease:
 			if err := home(ctx, &v.Head); err != nil {
 				return err

@@ -29,7 +29,7 @@ func homeOf(a *archive.Archive) archive.HomeCheck {
 
 // CheckHome fails unless h, which has been read from a, is the head by which its cluster confirms writes.
 func CheckHome(ctx context.Context, a *archive.Archive, h *head.Head) error {
-	_, err := identity.Read(ctx, a, h.Cluster)
+	err := identity.Vouch(ctx, a, h.Cluster)
 	if errors.Is(err, identity.ErrCopy) {
 		return fmt.Errorf("later writes are %w, which ends at revision %d: %w", archive.ErrNotRetained, h.Tip.Revision, err)
 	}
