@@ -660,3 +660,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [weakened-42](bug-weakened-42-a-connection-outlives-its-certificate.md) An open connection outlived its client's certificate
 - [N43](bug-known-N43-a-flipped-bit-in-the-format.md) A flipped bit in the head's format number (not reproduced)
 - [stores-L7](bug-stores-L7-close-left-connections.md) `embed`'s `Close` left goroutines and sockets
+- [moves-1](bug-moves-1-tools-take-a-clone-for-the-home.md) `backup`, `restore --time` and `undo --time` took an exact clone for the home
+- [moves-3](bug-moves-3-an-upgraded-backup-forgets-what-it-reported.md) After the first run on an older backup, `cairn verify` passed a lost chunk again
