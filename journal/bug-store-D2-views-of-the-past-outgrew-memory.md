@@ -7,8 +7,11 @@ a leader of 2 GiB to 2,755 MiB and 35 s, and it was deposed (store-D3).
 
 **Cause.** What a view of the past builds was in no account. A difference has every changed key of the range, and sixteen were kept. An undone state has every deleted key, and each reader that came before the first had finished made its own.
 
-**Fix.** Whatever passes 256 KiB is built by one reader at a time, who first looks whether another has made it. Together these have `--recent-bytes`, beside the last one. Idle ones are dropped, and a builder waits while those that are being read fill the budget.
+**Fix.** Whatever passes 256 KiB is built by one reader at a time, who first looks whether another has made it. Together these have `--recent-bytes`, beside the last one. The idlest are dropped. A reader takes 2,048 changed keys at a time, and holds the difference only weakly between them.
 The two cases now peak at 362 MiB, and at 7 MiB more in 0.5 s.
+
+**A first fix that failed (answers-2).** Differences that were being read were counted, and a builder waited while those filled the budget. An independent test of the fix showed that a reader who waited for a silent bucket then held up lists
+that needed none. The count and the wait are gone, and those who search the bucket have a turn of their own. `TestAReaderThatWaitsKeepsNoDifferenceAndHoldsUpNoOther` hung with that fix.
 
 **Turned down.** Differences in windows of keys: each page of a list has the whole range's count, which would then take a scan. Reading across a large deletion by the index, with no undoing: the cache of values would not keep what such a list needs.
 

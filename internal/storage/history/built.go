@@ -33,47 +33,12 @@ func (h *History) undo(ctx context.Context, after *store.State, records []entry.
 		if h.mu.Unlock(); p != nil {
 			return p, nil
 		}
-		defer h.shedBuilt()
 	}
-	return h.keep(revision, after.Undo(records), published), nil
-}
-
-// useDifference counts d as being read, until done is called.
-func (h *History) useDifference(d *difference) (done func()) {
-	if d.bytes <= builtBytesSmall {
-		return func() {}
+	p := h.keep(revision, after.Undo(records), published)
+	if p.base.UndoneBytes() > builtBytesSmall {
+		h.shedBuilt(built{state: p.base})
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if d.readers++; d.readers == 1 {
-		h.builtInUse += d.bytes
-	}
-	d.used = time.Now()
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if d.readers--; d.readers == 0 {
-			h.builtInUse -= d.bytes
-			close(h.builtFreed)
-			h.builtFreed = make(chan struct{})
-		}
-	}
-}
-
-// awaitRoomToBuild waits while the differences that are being read, and so cannot go, fill the budget.
-func (h *History) awaitRoomToBuild(ctx context.Context) error {
-	for {
-		h.mu.Lock()
-		inUse, freed := h.builtInUse, h.builtFreed
-		if h.mu.Unlock(); inUse <= h.options.RecentBytes {
-			return nil
-		}
-		select {
-		case <-freed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return p, nil
 }
 
 // A built is a large difference of a past, or a large undone state.
@@ -94,7 +59,7 @@ func (h *History) built() (all []built) {
 			return
 		}
 		if d := p.changed.Load(); d != nil && d.bytes > builtBytesSmall {
-			all = append(all, built{past: p, bytes: d.bytes, used: d.used})
+			all = append(all, built{past: p, bytes: d.bytes, used: t.used})
 		}
 	}
 	for _, p := range h.kept {
@@ -113,14 +78,14 @@ func (h *History) built() (all []built) {
 	})
 }
 
-// shedBuilt lets go of what is beyond the budget.
-func (h *History) shedBuilt() {
+// shedBuilt lets go of what is beyond the budget, but spares the past or the state of last.
+func (h *History) shedBuilt(last built) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	room := h.options.RecentBytes
-	for i, b := range h.built() {
+	for _, b := range h.built() {
 		switch {
-		case i == 0:
+		case b.past == last.past && b.state == last.state:
 		case b.bytes <= room:
 			room -= b.bytes
 		case b.past != nil:

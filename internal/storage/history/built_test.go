@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"sync"
@@ -34,7 +35,9 @@ func memoryNow() (stats runtime.MemStats) {
 }
 
 func requireManyKeysAt(t *testing.T, n *historytest.Node, revision int64) {
-	view, err := n.History.At(t.Context(), revision)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	view, err := n.History.At(ctx, revision)
 	if err != nil {
 		t.Error(err)
 		return
@@ -98,5 +101,37 @@ func TestReadersWhoComeTogetherUndoALargeDeletionOnce(t *testing.T) {
 		if one, many := allocatedBy(1, revisions[0]), allocatedBy(200, revisions[1]); many > 2*one {
 			t.Errorf("one reader allocates %d bytes, and 200 allocate %d", one, many)
 		}
+	})
+}
+
+func TestAReaderThatWaitsKeepsNoDifferenceAndHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 20})
+		revisions := beforeLargeChange(n, func() { putMany(n); n.Flush() })
+		before, resume := memoryNow().HeapAlloc, make(chan struct{})
+		var readers sync.WaitGroup
+		for _, revision := range revisions {
+			readers.Go(func() {
+				view, err := n.History.At(t.Context(), revision)
+				keys := 0
+				if err == nil {
+					err = view.Ascend(entry.RangeOf([]byte("many/"), []byte("many0")), func(kv *entry.KeyValue) bool {
+						<-resume
+						keys++
+						return kv.ModRevision <= revision && string(kv.Key) == fmt.Sprintf("many/%05d", keys-1)
+					})
+				}
+				if err != nil || keys != manyKeys {
+					t.Errorf("revision %d gave %d keys: %v", revision, keys, err)
+				}
+			})
+			synctest.Wait()
+		}
+		requireManyKeysAt(t, n, revisions[len(revisions)-1]+1) // while they all wait
+		if grown := int64(memoryNow().HeapAlloc - before); grown > 4*manyKeys*100 {
+			t.Errorf("sixteen readers keep %d bytes", grown)
+		}
+		close(resume)
+		readers.Wait()
 	})
 }

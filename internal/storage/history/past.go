@@ -13,6 +13,8 @@ import (
 	"time"
 	"weak"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -134,10 +136,6 @@ type difference struct {
 	entry.KeyRange
 	keys  []changedKey
 	bytes int64
-
-	// History's lock guards these, which only a large difference keeps.
-	readers int
-	used    time.Time
 }
 
 type changedKey struct {
@@ -163,11 +161,10 @@ type pastView struct {
 func (v pastView) Revision() int64 { return v.revision }
 
 func (v pastView) Count(r entry.KeyRange) (int, error) {
-	d, done, err := v.differenceIn(r)
+	d, err := v.differenceIn(r)
 	if err != nil {
 		return 0, err
 	}
-	defer done()
 	changed := d.within(r)
 	count, err := v.base.Count(r)
 	if len(changed) > 0 {
@@ -177,13 +174,8 @@ func (v pastView) Count(r entry.KeyRange) (int, error) {
 }
 
 func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
-	d, done, err := v.differenceIn(r)
-	if err != nil {
-		return err
-	}
-	defer done()
-	b := batch{view: v, yield: yield, size: firstBatchKeys, changed: d.within(r)}
-	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
+	b := batch{view: v, yield: yield, size: firstBatchKeys, unseen: &r}
+	err := v.base.Ascend(r, func(kv *entry.KeyValue) bool {
 		b.addChanged(kv.Key)
 		if !b.done && kv.ModRevision <= v.revision {
 			b.add(heldKey{kv: kv})
@@ -195,34 +187,37 @@ func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) err
 	return cmp.Or(err, b.err)
 }
 
-// differenceIn returns a difference that covers r. The caller calls done once it has read that.
-func (v pastView) differenceIn(r entry.KeyRange) (d *difference, done func(), err error) {
+// differenceIn returns a difference that covers r. The caller must not keep a large one while it waits.
+func (v pastView) differenceIn(r entry.KeyRange) (*difference, error) {
 	h := v.history
-	if d = v.changed.Load(); d != nil && covers(d.KeyRange, r) {
-		return d, h.useDifference(d), nil
-	}
-	if d, err = v.subtract(r, builtBytesSmall); err == errLarge {
-		if err := h.subtracting.Acquire(v.ctx, 1); err != nil {
-			return nil, nil, err
+	work := func(turn *semaphore.Weighted, bytesMax int64) (*difference, error) {
+		if turn != nil {
+			if err := turn.Acquire(v.ctx, 1); err != nil {
+				return nil, err
+			}
+			defer turn.Release(1)
 		}
-		defer h.subtracting.Release(1)
-		if d = v.changed.Load(); d != nil && covers(d.KeyRange, r) { // another reader was first
-			return d, h.useDifference(d), nil
+		old := v.changed.Load()
+		if old != nil && covers(old.KeyRange, r) {
+			return old, nil
 		}
-		if err = h.awaitRoomToBuild(v.ctx); err == nil {
-			d, err = v.subtract(r, math.MaxInt64)
+		d, err := v.subtract(r, bytesMax, turn == h.searching)
+		if err == nil && (old == nil || len(d.keys) >= len(old.keys)) {
+			if v.changed.Store(d); d.bytes > builtBytesSmall {
+				h.shedBuilt(built{past: v.past})
+			}
 		}
+		return d, err
 	}
-	if err != nil {
-		return nil, nil, err
+	// Those who need the bucket have a turn of their own, so that no other waits for it.
+	d, err := work(nil, builtBytesSmall)
+	if err == errLarge {
+		d, err = work(h.subtracting, math.MaxInt64)
 	}
-	done = h.useDifference(d)
-	if old := v.changed.Load(); old == nil || len(d.keys) >= len(old.keys) {
-		if v.changed.Store(d); d.bytes > builtBytesSmall {
-			h.shedBuilt()
-		}
+	if err == errUnindexed {
+		d, err = work(h.searching, math.MaxInt64)
 	}
-	return d, done, nil
+	return d, err
 }
 
 // within returns the keys in r, which d covers.
@@ -243,11 +238,11 @@ func covers(outer, inner entry.KeyRange) bool {
 		(outer.End == nil || inner.End != nil && bytes.Compare(inner.End, outer.End) <= 0)
 }
 
-var errLarge = errors.New("the difference is large")
+var errLarge, errUnindexed = errors.New("the difference is large"), errors.New("the index does not go back so far")
 
-// subtract works out the difference in r. It fails with errLarge once the part that the index gives passes bytesMax.
-func (v pastView) subtract(r entry.KeyRange, bytesMax int64) (*difference, error) {
-	keys, indexedFrom, err := v.changedInIndex(r, bytesMax)
+// subtract works out the difference in r. It fails with errLarge beyond bytesMax, and with errUnindexed if it would have to search the bucket and may not.
+func (v pastView) subtract(r entry.KeyRange, bytesMax int64, maySearch bool) (*difference, error) {
+	keys, indexedFrom, err := v.changedInIndex(r, bytesMax, maySearch)
 	if err == nil && v.revision+1 < indexedFrom {
 		keys, err = v.addChangedInBucket(keys, r, indexedFrom-1)
 	}
@@ -273,12 +268,18 @@ func (v pastView) subtract(r entry.KeyRange, bytesMax int64) (*difference, error
 
 // changedInIndex returns the keys in r that the index knows to have changed, and
 // the first revision that it knows of.
-func (v pastView) changedInIndex(r entry.KeyRange, bytesMax int64) (keys []changedKey, from int64, err error) {
-	x := &v.history.index
+func (v pastView) changedInIndex(r entry.KeyRange, bytesMax int64, maySearch bool) (keys []changedKey, from int64, err error) {
+	x, oldest := &v.history.index, v.history.Oldest()
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if v.revision+1 < x.from && x.damage != nil {
+	switch {
+	case v.revision+1 >= x.from:
+	case x.damage != nil:
 		return nil, 0, x.damage
+	case v.revision+1 < oldest:
+		return nil, 0, store.Compacted
+	case !maySearch:
+		return nil, 0, errUnindexed
 	}
 	from = max(v.revision+1, x.from)
 	for k := range x.changed(r, from) {
@@ -293,21 +294,11 @@ func (v pastView) changedInIndex(r entry.KeyRange, bytesMax int64) (keys []chang
 }
 
 // addChangedInBucket adds the keys in r that changed up to a revision to those that
-// changed later. It serves the revisions that the index has no room for.
+// changed later. It serves the revisions that the index has no room for. The caller holds searching.
 func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, through int64) ([]changedKey, error) {
 	h := v.history
-	if v.revision+1 < h.Oldest() {
-		return nil, store.Compacted
-	}
 	if through = min(through, v.base.Revision()); through <= v.revision {
 		return later, nil
-	}
-	if err := h.searching.Acquire(v.ctx, 1); err != nil {
-		return nil, err
-	}
-	defer h.searching.Release(1)
-	if err := h.awaitRoomToBuild(v.ctx); err != nil { // there is no telling how large it will be
-		return nil, err
 	}
 	var first map[string]archive.Change
 	note := func(key []byte, changes []archive.Change) {
@@ -346,7 +337,11 @@ type batch struct {
 	done  bool // the reader has had enough, or err is set
 	err   error
 
-	changed []changedKey // those that have yet to be added
+	// A reader may wait long for the bucket, so it takes a few changed keys at a time, and lets the difference go if room is short.
+	changed    []changedKey    // those that have yet to be added
+	unseen     *entry.KeyRange // where there may be more
+	difference weak.Pointer[difference]
+
 	held    []heldKey
 	missing map[missingVersion]int // to places in held
 }
@@ -364,13 +359,35 @@ type missingVersion struct {
 
 // addChanged adds the changed keys up to and including key; nil means all.
 func (b *batch) addChanged(key []byte) {
-	for !b.done && len(b.changed) > 0 && (key == nil || bytes.Compare(b.changed[0].key, key) <= 0) {
+	for !b.done && b.hasChanged() && (key == nil || bytes.Compare(b.changed[0].key, key) <= 0) {
 		c := b.changed[0]
 		b.changed = b.changed[1:]
 		if c.existed {
 			b.addOld(c.version())
 		}
 	}
+}
+
+// hasChanged reports whether any changed key is left, and takes the next few if need be.
+func (b *batch) hasChanged() bool {
+	if len(b.changed) > 0 || b.unseen == nil {
+		return len(b.changed) > 0
+	}
+	d := b.difference.Value()
+	if d == nil {
+		if d, b.err = b.view.differenceIn(*b.unseen); b.err != nil {
+			b.done = true
+			return false
+		}
+	}
+	r := *b.unseen
+	if b.changed, b.unseen = d.within(r), nil; d.bytes > builtBytesSmall {
+		if len(b.changed) > batchKeysMax {
+			b.difference, b.unseen = weak.Make(d), &entry.KeyRange{Start: b.changed[batchKeysMax].key, End: r.End}
+		}
+		b.changed = slices.Clone(b.changed[:min(len(b.changed), batchKeysMax)])
+	}
+	return len(b.changed) > 0
 }
 
 func (b *batch) addOld(version missingVersion) {
