@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,14 @@ func checkEnvironment(cmd *cobra.Command) error {
 		fmt.Fprintf(stderr, "cairn: %s sets no flag, and is ignored\n", variable)
 	}
 	return nil
+}
+
+// hasSettingInEnvironment also counts a variable that sets no flag, and etcd's for the directory, since either may have been meant to.
+func hasSettingInEnvironment() bool {
+	return slices.ContainsFunc(os.Environ(), func(setting string) bool {
+		variable, _, _ := strings.Cut(strings.ToUpper(setting), "=")
+		return (strings.HasPrefix(variable, variablePrefix) || variable == "ETCD_DATA_DIR") && !notForFlags.MatchString(variable)
+	})
 }
 
 // checkValues refuses a name, a path or a URL with a character that does not show, which would name something else.

@@ -75,7 +75,7 @@ func completeConfig(cfg *node.Config, flags *pflag.FlagSet) error {
 		cfg.DataDir = node.FirstRunName + ".cairn"
 	}
 	// Any setting may have a slip, or come with a forgotten one, and so lead to an empty directory.
-	cfg.InitIfEmpty = cfg.InitIfEmpty || flags.NFlag() == 0
+	cfg.InitIfEmpty = cfg.InitIfEmpty || flags.NFlag() == 0 && !hasSettingInEnvironment()
 	cfg.FillDefaults(node.Given{
 		Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval"),
 		Retention: given("retention"), RestorePeriod: given("restore-period"), DeleteGrace: given("delete-grace"),

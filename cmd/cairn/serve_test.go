@@ -21,7 +21,11 @@ func TestOnlyANodeWithNoSettingsMakesAStoreUnasked(t *testing.T) {
 	if makes("--name", "a") {
 		t.Error("with a flag it makes one")
 	}
-	if t.Setenv("CAIRN_DATA_DIR", "data"); makes() {
-		t.Error("with a variable it makes one")
+	for _, variable := range []string{"CAIRN_DATA_DIR", "CAIRN_BUCKET_URL", "ETCD_DATA_DIR"} {
+		t.Run(variable, func(t *testing.T) {
+			if t.Setenv(variable, "data"); makes() {
+				t.Error("it makes one")
+			}
+		})
 	}
 }
