@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,20 +24,20 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T) {
+// restoreTwice restores one source twice, and leaves the first cluster's block so many revisions. That cluster has no nodes yet.
+func restoreTwice(t *testing.T, left int64) (source, c *cluster.Cluster, start, sibling int64) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "operator")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "none")
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	ctx := clustertest.Context(t)
-	source, c := clustertest.Start(t, cluster.Config{Nodes: 1}), clustertest.Start(t, cluster.Config{})
+	source, c = clustertest.Start(t, cluster.Config{Nodes: 1}), clustertest.Start(t, cluster.Config{})
 	restore := func(to string) (start int64) {
 		_, said, _ := strings.Cut(cairn(t, "restore", "--bucket", source.BucketURL(), "--to", to), "starts at revision")
 		must(t, errorOf(fmt.Sscan(said, &start)))
 		return start
 	}
-	start, sibling := restore(c.BucketURL()), restore(strings.Replace(source.BucketURL(), cluster.Prefix, "drill", 1))
+	start, sibling = restore(c.BucketURL()), restore(strings.Replace(source.BucketURL(), cluster.Prefix, "drill", 1))
 
-	// Leave the block room for 3,000 writes, before the billion that a leader keeps in reserve.
 	b, err := s3.Open(ctx, c.BucketURL())
 	must(t, err)
 	var data []byte
@@ -42,10 +47,55 @@ func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T
 	}))
 	ledger, err := head.DecodeLedger(data)
 	must(t, err)
-	ledger.Own[0].End = start + 1e9 + 3000
+	ledger.Own[0].End = start + left
 	must(t, cluster.Await(ctx, "a put", func(ctx context.Context) error {
 		return errorOf(b.Put(ctx, "revisions", ledger.Encode(), bucket.Condition{}))
 	}))
+	return source, c, start, sibling
+}
+
+func TestAClusterThatCannotTakeAnotherBlockRefusesWritesAtTheEndOfItsOwn(t *testing.T) {
+	_, c, start, sibling := restoreTwice(t, 1e8+10)
+	store, err := url.Parse(c.EmulatorURL())
+	must(t, err)
+	var allowed atomic.Bool
+	forward := httputil.NewSingleHostReverseProxy(store)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/revisions") && !allowed.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	ctx := clustertest.Context(t)
+	n, err := c.AddNode("--bucket", strings.Replace(c.BucketURL(), c.EmulatorURL(), front.URL, 1))
+	must(t, err)
+	defer n.Kill()
+	must(t, n.AwaitReady(ctx))
+	client := clustertest.Client(t, n.ClientAddress)
+	must(t, cluster.Await(ctx, "a refusal", func(ctx context.Context) error {
+		r, err := client.Put(ctx, "key", "")
+		if err == nil {
+			err = fmt.Errorf("it has confirmed revision %d of its block", r.Header.Revision-start)
+		} else if errors.Is(err, rpctypes.ErrTooManyRequests) {
+			err = nil
+		}
+		return err
+	}))
+	allowed.Store(true)
+	must(t, cluster.Await(ctx, "a write", func(ctx context.Context) error {
+		r, err := client.Put(ctx, "key", "")
+		if err == nil && r.Header.Revision < sibling {
+			t.Errorf("it has confirmed revision %d, and a later restore starts at %d", r.Header.Revision, sibling)
+		}
+		return err
+	}))
+}
+
+func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T) {
+	source, c, start, sibling := restoreTwice(t, 1e9+3000)
+	ctx := clustertest.Context(t)
 	for range 3 {
 		must(t, errorOf(c.AddNode()))
 	}
@@ -83,6 +133,7 @@ func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T
 		must(t, check(key.(string)))
 	}
 
+	var err error
 	next := start + 1
 	for r := range events {
 		for _, e := range r.Events {

@@ -6,6 +6,9 @@ type Block struct {
 	End   int64 `json:"end"`
 }
 
+// Contains reports whether revision is one of b's.
+func (b Block) Contains(revision int64) bool { return b.Start <= revision && revision < b.End }
+
 // A Ledger is the object `revisions`. It says which blocks a cluster has. A cluster and
 // all that descend from it by restores are a family, and take their blocks from one ledger.
 type Ledger struct {

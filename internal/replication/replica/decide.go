@@ -242,6 +242,8 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 	switch p := req.Proposal; {
 	case p == nil:
 		r.answer(from, req, store.Result{}, false)
+	case p.Command.Kind == store.KindTxn && r.LastRevisions.Contains(r.newest().Revision()):
+		r.reject(a)
 	case r.newest().Exceeds(&p.Command, r.StepKeys):
 		r.decideLarge(a, loaded)
 	case p.Command.Kind == store.KindImport:

@@ -40,6 +40,8 @@ const (
 	// blockReserve is how near its block's end a history moves on. Taking more needs the bucket, so
 	// it must last through an outage: at that rate it does for over six hours.
 	blockReserve = 4_500_000_000
+	// blockLast is kept for key leases, each of which takes a revision as it ends.
+	blockLast = 100_000_000
 	// fileStep lies between two snapshot files. It is small, so that one can be saved every few minutes for decades.
 	fileStep = 10_000_000
 	// fileClaimTimeout bounds the wait for the ledger, since a snapshot must not need the bucket.
@@ -175,14 +177,41 @@ func FileRevision(ctx context.Context, a *archive.Archive, highest int64, readOn
 	return revision
 }
 
+// A Lookout knows where a history's block ends. It has one caller at a time.
+type Lookout struct {
+	end       int64 // of the block, or 0 if none is known
+	safeUntil int64 // the revision before which there is no need to look again
+}
+
+// Look must be called every few seconds with the committed revision. It reports whether that is
+// within the block's reserve, and makes a request only then, or after very many writes.
+func (o *Lookout) Look(ctx context.Context, a *archive.Archive, revision int64) (near bool, _ error) {
+	if revision < max(o.safeUntil, largeBlock-blockReserve) {
+		return false, nil
+	}
+	l, _, err := readLedger(ctx, a, a.Bucket())
+	switch own := l.BlockOf(revision); {
+	case err != nil:
+		return false, err
+	case own == nil: // a block that is made from now on will be a large one
+		o.end, o.safeUntil = 0, revision+largeBlock/2
+	default:
+		o.end, o.safeUntil = own.End, own.End-blockReserve
+	}
+	return revision >= o.safeUntil, nil
+}
+
+// Last returns the last revisions of the block, in which no transaction may be applied, or the zero Block.
+func (o *Lookout) Last() head.Block { return head.Block{Start: max(o.end-blockLast, 0), End: o.end} }
+
 // A Keeper keeps one leader's history within its blocks. It has one caller at a time.
 type Keeper struct {
 	Archive *archive.Archive
 	// Jump commits an entry that skips ahead to a revision, and compacts all before it.
 	Jump func(ctx context.Context, revision int64) error
 
-	safeUntil int64 // the revision before which there is nothing to do
-	target    int64 // of a jump that has yet to be committed, if it is above the present revision
+	lookout Lookout
+	target  int64 // of a jump that has yet to be committed, if it is above the present revision
 }
 
 // Step must be called every few seconds with the committed revision. It seldom makes a request.
@@ -191,20 +220,10 @@ func (k *Keeper) Step(ctx context.Context, revision int64) error {
 	if revision < k.target {
 		return k.Jump(ctx, k.target)
 	}
-	if revision < max(k.safeUntil, largeBlock-blockReserve) {
-		return nil
-	}
-	l, _, err := readLedger(ctx, a, a.Bucket())
-	switch own := l.BlockOf(revision); {
-	case err != nil:
+	if near, err := k.lookout.Look(ctx, a, revision); !near {
 		return err
-	case own == nil: // a block that is made from now on will be a large one
-		k.safeUntil = revision + largeBlock/2
-		return nil
-	case revision < own.End-blockReserve:
-		k.safeUntil = own.End - blockReserve
-		return nil
-	case revision >= own.End-blockReserve/2: // the family's ledger has been out of reach for hours
+	}
+	if revision >= k.lookout.end-blockReserve/2 { // the family's ledger has been out of reach for hours
 		ctx = AcceptChance(ctx)
 	}
 	var target int64
