@@ -11,8 +11,10 @@
 
 **Cost.** `cairn restore` and `cairn recover` can fail where they warned. A restored cluster that may not write its family's ledger needs the flag to be recovered, and each of its snapshots waits five seconds for the refusal.
 
-**Still open: histories that can write no common object.** Two restores from one backup, or two imports of one file, leave no trace for each other. So the second run looks just like a first, and can only choose at random.
+**Still open: histories that can write no common object.** Two restores from a source that they may only read, or two imports of one file, leave no trace for each other. So the second run looks just like a first, and can only choose at random.
 A watcher is misled only if its revision is among those that the other cluster keeps. With two hours at 3,000 writes a second, and a choice among 10^13, that is about one move in 500,000, by arithmetic.
 A flag was weighed, and left out: every import and every restore from a backup would need it, and the operator has nothing better to choose. `TestRestoresOfASourceThatCanOnlyBeReadGetBlocksOfTheirOwn` is marked.
+
+**Left to try.** A restore from a backup is treated so too, though its credentials may well allow a put there. A ledger in the backup would then keep two such restores apart, as a second reader has pointed out.
 
 **Tests.** errors_test.go in internal/storage/archive/revisions. `TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows` stood for a denial by any error, and for a lost ledger by a denial. It uses the real ones.

@@ -15,6 +15,7 @@ In a clone nobody leads, so nobody is ever let in. Until the first takeover unde
 
 **Still open: the very same URL.** In one run the cluster stops, and a node starts on its store. In the other the cluster stops, the store is cloned, and the name leads that node to the clone.
 The node has the same flags and disk in both, and gets the same answer to every request. It must serve in the first, so it does in the second.
-A replica that is kept up to date is alike: the head moves there too. `TestANodeDoesNotServeAnExactCloneAtTheVerySameURL` in test/e2e is marked.
+`TestANodeDoesNotServeAnExactCloneAtTheVerySameURL` in test/e2e is marked. A clone that comes with the disks of nodes that had not stopped is [let in too](bug-moves-7-a-node-waits-while-it-is-needed.md).
+So is [a replica that is kept up to date](bug-moves-6-a-live-replica.md), which could be told.
 
 **Tests.** `TestANodeDoesNotServeACloneThatHasKeptTheNamesAndTheTimes` in test/e2e, which was marked, and those of endpoints_test.go in internal/storage/archive/identity.

@@ -6,7 +6,7 @@
 
 **Cause.** It compared the tips of the two heads, and looked at no other object.
 
-**Fix.** Before it closes the original, the copy must have its head, its ledger, and every chunk, index, snapshot and saved log, with the same ETag or else the same bytes.
+**Fix.** Before it closes the original, the copy must have its head, and every chunk, index, snapshot and saved log, with the same ETag or else the same bytes.
 With no original, the copy must pass `cairn verify`, unless the operator gives `--skip-verify`.
 
 **Weighed.** `verify` alone would be one mechanism. But it needs the key, which a move does not, and a cluster with one rotten chunk of history could then move only unchecked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -43,8 +44,17 @@ func (e *env) refuseMoved(v head.Version, err error) (head.Version, error) {
 
 func (r *reach) Endpoint() string { return bucket.Endpoint(r.Bucket) }
 
+// admit is identity.Admit for a node whose disk has those marks.
+func (p *deps) admit(ctx context.Context, before *head.Head, marks []head.Mark) (uint64, error) {
+	var name string
+	if slices.ContainsFunc(marks, func(k head.Mark) bool { return k.Cluster == before.Cluster }) {
+		name = p.Name
+	}
+	return identity.Admit(ctx, p.archive, before, name)
+}
+
 // awaitAdoption returns once the bucket no longer says that it is a copy with the head v.
-func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) error {
+func (p *deps) awaitAdoption(ctx context.Context, v head.Version, marks []head.Mark, cause error) error {
 	advice := fmt.Errorf("%w. Check --bucket. If the cluster has moved here, or was put back from a backup, and runs nowhere else, "+
 		"run `cairn adopt --bucket URL` once, and this node starts by itself. For a second cluster with the same data, use `cairn restore`", cause)
 	return p.awaitOperator(ctx, advice, func() bool {
@@ -53,7 +63,7 @@ func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) e
 		if err != nil || now.Cluster != v.Cluster {
 			return true
 		}
-		_, err = identity.Admit(ctx, p.archive, &v.Head)
+		_, err = p.admit(ctx, &v.Head, marks)
 		v = now
 		return !errors.Is(err, identity.ErrCopy)
 	})

@@ -15,6 +15,8 @@ type Ledger struct {
 	Family uint64 `json:"family,string"`
 	// Home is the URL of the prefix that has the family's ledger, or empty if this is that one.
 	Home string `json:"home,omitempty"`
+	// MovedTo is the URL of the prefix to which the family's ledger has gone, with the cluster that had it.
+	MovedTo string `json:"moved_to,omitempty"`
 	// Next is the end of the last block that is known here to have been given out.
 	Next int64 `json:"next"`
 	// Own are this cluster's blocks, lowest first.
@@ -24,7 +26,7 @@ type Ledger struct {
 }
 
 // IsHome reports whether a family takes its blocks from this very ledger.
-func (l *Ledger) IsHome() bool { return l.Family != 0 && l.Home == "" }
+func (l *Ledger) IsHome() bool { return l.Family != 0 && l.Home == "" && l.MovedTo == "" }
 
 // BlockOf returns the cluster's block that holds revision, or else the next, or nil if it is past them all.
 func (l *Ledger) BlockOf(revision int64) *Block {

@@ -138,7 +138,7 @@ func (c *adoptee) isHome(o *original) bool {
 }
 
 // findOriginal opens the bucket at url or, if that is empty, the home that c names, by c's own endpoint.
-// It returns nil if nothing is left where that home was, and no node can be writing without it.
+// It returns nil if c is a directory that has left that path. An empty prefix shows nothing: the cluster may have moved on from it.
 func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, error) {
 	if url != "" {
 		return c.openOriginal(ctx, url)
@@ -154,7 +154,8 @@ func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, erro
 		url += "?" + parameters
 	}
 	o, err := c.openOriginal(ctx, url)
-	if gone := errors.Is(err, archive.ErrNoCluster) || errors.Is(err, bucket.ErrNoBucket); gone && c.inHomeStore(c.Archive) && c.head.OutageLease() == 0 {
+	gone := errors.Is(err, archive.ErrNoCluster) || errors.Is(err, bucket.ErrNoBucket)
+	if gone && scheme(url) == "file" && c.identity.move().To == "" && c.head.OutageLease() == 0 {
 		return nil, nil
 	}
 	return o, err

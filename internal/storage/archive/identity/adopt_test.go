@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 const (
@@ -186,13 +189,31 @@ func TestACopyIsNotAdoptedUnlessItsOriginalIsClosedOrGoneOrGivenUp(t *testing.T)
 	}
 	p.requireOnlyHome(t, homeURL)
 	delete(p, homeURL)
-	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	Must(adopt(p.open(besideURL), AdoptOptions{AssumeNoOriginal: true}))
 	p.requireOnlyHome(t, besideURL)
+}
+
+func TestAnEmptyPlaceCountsOnlyForADirectoryThatHasLeftIt(t *testing.T) {
+	for _, place := range []string{"file:///", "s3://bucket/"} {
+		h := &home{T: t}
+		h.store = h.newStore()
+		Must(bootstrap.Init(t.Context(), openAt(h.store, place+"a"), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1}))
+		renamed := places{place + "b": h.store.Clone()}
+		if _, err := adopt(renamed.open(place+"b"), AdoptOptions{}); (err == nil) != (place == "file:///") {
+			t.Errorf("%s, whose original is gone: %v", place, err)
+		}
+		p := places{place + "a": h.store, place + "b": h.store.Clone()}
+		Must(adopt(p.open(place+"b"), AdoptOptions{}))
+		delete(p, place+"b")
+		if _, err := adopt(p.open(place+"a"), AdoptOptions{}); !errors.Is(err, ErrOriginalOpen) {
+			t.Errorf("%s, which was closed for a home that is gone: %v", place, err)
+		}
+	}
 }
 
 func TestACopyIsNotAdoptedUnlessItIsWhole(t *testing.T) {
 	chunk := objname.Chunk(head.Chunk{Cluster: homeCluster})
-	for _, name := range []string{chunk, objname.Index(head.Index{Cluster: homeCluster}), objname.Meta(head.Snapshot{Cluster: homeCluster}), objname.Ledger} {
+	for _, name := range []string{chunk, objname.Index(head.Index{Cluster: homeCluster}), objname.Meta(head.Snapshot{Cluster: homeCluster})} {
 		for _, copied := range []string{"", "dat", "dada", "data"} {
 			p := newHome(t).withCopies()
 			Must(p[homeURL].Put(t.Context(), name, []byte("data"), bucket.Condition{}))
@@ -336,4 +357,24 @@ func TestACopyOfAClosedOriginalIsNotAdoptedFromIt(t *testing.T) {
 		t.Error(err)
 	}
 	p.requireOnlyHome(t, besideURL)
+}
+
+func TestAFamilyKeepsOneLedgerThroughMovesAndTheirUndoing(t *testing.T) {
+	const childURL = "s3://bucket/child"
+	h := newHome(t)
+	p := h.withCopies()
+	p[childURL] = h.newStore()
+	start := Must(revisions.JumpForFork(t.Context(), p.open(homeURL), p.open(childURL), 1)).JumpTo
+	end := Must(revisions.GivenOut(t.Context(), p.open(childURL)))
+	for _, move := range [][2]string{{homeURL, besideURL}, {besideURL, elsewhereURL}, {elsewhereURL, besideURL}} {
+		Must(adopt(p.open(move[1]), AdoptOptions{From: move[0]}))
+		for _, source := range []string{move[1], childURL, move[0]} {
+			to := openAt(h.newStore(), "s3://bucket/drill")
+			next := Must(revisions.JumpForFork(t.Context(), p.open(source), to, map[string]int64{childURL: start}[source])).JumpTo
+			if next < end || next > end+entry.JumpMin/2 {
+				t.Fatalf("after %v, a restore of %s starts at %d, and the last block ends at %d", move, source, next, end)
+			}
+			end = Must(revisions.GivenOut(t.Context(), to))
+		}
+	}
 }

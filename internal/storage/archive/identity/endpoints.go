@@ -2,10 +2,12 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
@@ -19,8 +21,8 @@ const endpointsMax = 64
 var errNewEndpoint error = notHome("this may be a clone of the cluster's store")
 
 // Admit is Read for a node, which also gets ErrCopy at an endpoint that is not shown to lead to the cluster's own store.
-// before is a head that it has just read there.
-func Admit(ctx context.Context, a *archive.Archive, before *head.Head) (uint64, error) {
+// before is a head that it has just read there. node is its name if its disk is this cluster's, and otherwise empty.
+func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node string) (uint64, error) {
 	s, err := readIdentity(ctx, a, before.Cluster)
 	switch {
 	case err != nil || s.ID == 0 || s.knows(a):
@@ -28,8 +30,26 @@ func Admit(ctx context.Context, a *archive.Archive, before *head.Head) (uint64, 
 	case s.takesAnyEndpoint() || renews(&s.head, before):
 		return Ensure(ctx, a, before.Cluster)
 	}
+	if needed, err := mayBeNeeded(ctx, a, &s.head, node); err != nil {
+		return 0, err
+	} else if needed {
+		return Ensure(ctx, a, before.Cluster)
+	}
 	return 0, fmt.Errorf("%w, since no node has used this endpoint. If the cluster runs in this store, its leader's next put of the head shows that, and this node starts. "+
 		"If the store of a stopped cluster only has a new address, give `cairn adopt` the old one as --from", errNewEndpoint)
+}
+
+// mayBeNeeded reports whether a takeover or a recovery may have to hear that node, which has its disk.
+// No leader would then come to show it its endpoint, and if it waited it would be given up for dead.
+func mayBeNeeded(ctx context.Context, a *archive.Archive, h *head.Head, node string) (bool, error) {
+	if node == "" {
+		return false, nil
+	}
+	record, err := a.ReadNode(ctx, h.Cluster, node)
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, codec.ErrCorrupt) {
+		return true, nil
+	}
+	return !record.Left || record.Holds.Index > h.Tip.Index || h.Voters.Names(node), err
 }
 
 // renews reports whether a leader put h soon after before. A clone that is made anew also has a later head.

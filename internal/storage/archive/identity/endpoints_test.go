@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const aliasURL = "s3://bucket/prod?endpoint=http://localhost:9000"
@@ -21,7 +23,7 @@ func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) boo
 	for _, change := range meanwhile {
 		amend(a, change)
 	}
-	_, err := Admit(t.Context(), a, &before.Head)
+	_, err := Admit(t.Context(), a, &before.Head, "")
 	if err != nil && !errors.Is(err, ErrCopy) {
 		t.Fatal(err)
 	}
@@ -88,5 +90,41 @@ func TestEveryNodeBringsItsEndpointToAClusterThatIsNewOrHasNotedNone(t *testing.
 		if admits(t, openAt(h.store, "s3://bucket/prod?endpoint=http://clone")) {
 			t.Error("any endpoint is still admitted")
 		}
+	}
+}
+
+func TestANodeWhoseDiskMayBeNeededIsAdmittedThoughNobodyLeads(t *testing.T) {
+	for name, c := range map[string]struct {
+		record head.Node
+		needed bool
+	}{
+		"it has crashed":               {head.Node{}, true},
+		"it has left with more writes": {head.Node{Left: true, Holds: entry.Position{Index: 1}}, true},
+		"it has left":                  {head.Node{Left: true}, false},
+	} {
+		h := newHome(t)
+		amend(openAt(h.store, homeURL), lead)
+		a := openAt(h.store, aliasURL)
+		c.record.Name, c.record.Seen.Cluster = "a", homeCluster
+		h.check(a.PutNode(t.Context(), c.record))
+		if admits(t, a) {
+			t.Errorf("%s, and is admitted without its disk", name)
+		}
+		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), "a"); (err == nil) != c.needed {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// The leader's puts reach the replica, and the node's would not reach the leader.
+func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
+	known.Bug(t, "moves-6", "it is admitted")
+	h := newHome(t)
+	original := openAt(h.store, homeURL)
+	amend(original, lead)
+	before := Must(original.CurrentHead(t.Context()))
+	amend(original, lead)
+	if _, err := Admit(t.Context(), openAt(h.store.Clone(), elsewhereURL), &before.Head, ""); err == nil {
+		t.Error("it is admitted")
 	}
 }

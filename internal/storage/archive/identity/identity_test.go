@@ -159,7 +159,9 @@ func TestACopyThatWasCutOffAfterItsHeadIsRefused(t *testing.T) {
 type repeatedPuts struct{ bucket.Bucket }
 
 func (b repeatedPuts) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
-	_, _ = b.Bucket.Put(ctx, name, data, cond)
+	if name != objname.Ledger { // whose writer starts again until it has heard of a success
+		_, _ = b.Bucket.Put(ctx, name, data, cond)
+	}
 	return b.Bucket.Put(ctx, name, data, cond)
 }
 

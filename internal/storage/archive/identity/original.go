@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 // No wait tells a node that has stopped from one that is paused or cut off. So an original is closed only if its head is
@@ -92,6 +93,9 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	if err := putHead(ctx, o.Archive, &closed, o.head.ETag); err != nil {
 		return "", err
 	}
+	if err := revisions.Move(ctx, o.Archive, c.Archive); err != nil {
+		return "", err
+	}
 	record := o.identity.Identity
 	record.ID, record.MovedTo = cmp.Or(record.ID, newIdentity()), move.To
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)
@@ -131,7 +135,7 @@ func (o *original) compare(ctx context.Context, c *adoptee) error {
 	if !bytes.Equal(ours.Encode(), theirs.Encode()) {
 		return fmt.Errorf("the copy has another head, so %w", ErrOriginalInUse)
 	}
-	for _, prefix := range []string{objname.Ledger, objname.LogsPrefix, objname.SnapshotsPrefix, objname.IndexesPrefix, objname.ChunksPrefix} {
+	for _, prefix := range []string{objname.LogsPrefix, objname.SnapshotsPrefix, objname.IndexesPrefix, objname.ChunksPrefix} {
 		if err := o.compareFolder(ctx, c, prefix); err != nil {
 			return err
 		}
@@ -156,7 +160,7 @@ func (o *original) compareFolder(ctx context.Context, c *adoptee, prefix string)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(comparers)
 	for _, want := range wanted {
-		if _, isData := objname.ClusterOf(want.Name); !isData && want.Name != objname.Ledger {
+		if _, isData := objname.ClusterOf(want.Name); !isData {
 			continue
 		}
 		group.Go(func() error {

@@ -72,7 +72,7 @@ func standApart(l *head.Ledger) {
 	last := l.Own[len(l.Own)-1]
 	l.Next = max(l.Next, last.End, last.Start+largeBlock) + rand.Int64N(largeBlock)
 	if !l.IsHome() { // or else its restores still come here
-		l.Family, l.Home = newFamily(), ""
+		l.Family, l.Home, l.MovedTo = newFamily(), "", ""
 	}
 }
 
@@ -131,7 +131,7 @@ func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, h
 	}
 	return entry.Body{JumpTo: fork.Own[0].Start}, updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
 		otherFamily := l.Family != fork.Family
-		if otherFamily && !l.IsHome() {
+		if otherFamily && !l.IsHome() && l.MovedTo == "" {
 			*l = fork
 			return nil
 		}

@@ -2,6 +2,7 @@ package revisions
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,11 @@ var ErrUnclaimed = errors.New("no revisions could be set aside")
 
 // errHomeGone says that a family has nobody left to ask.
 var errHomeGone = errors.New("its ledger is gone")
+
+var errMoved = errors.New("its ledger has moved")
+
+// movesMax ends a circle of ledgers, which an interrupted move can leave.
+const movesMax = 16
 
 type chanceKey struct{}
 
@@ -88,15 +94,15 @@ func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) (kn
 		if l.Family == 0 {
 			l.Family = newFamily()
 		}
-		if l.Home != "" {
-			switch err := claimAtHome(ctx, a, l, take); {
+		if home := cmp.Or(l.Home, l.MovedTo); home != "" {
+			switch err := claimAtHome(ctx, a, home, l, take, movesMax); {
 			case err == nil:
 				return nil
 			case errors.Is(err, errHomeGone), errors.Is(err, bucket.ErrNoBucket), acceptsChance(ctx):
-				a.Options().Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", l.Home, "error", err)
+				a.Options().Logger.Warn("cannot take revisions from the cluster that this one was restored from; "+byChance, "home", home, "error", err)
 				standApart(l)
 			default:
-				return fmt.Errorf("%w in %s, from which this cluster descends: %w", ErrUnclaimed, l.Home, err)
+				return fmt.Errorf("%w in %s, from which this cluster descends: %w", ErrUnclaimed, home, err)
 			}
 		}
 		take(l)
@@ -105,12 +111,12 @@ func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) (kn
 	return known, err
 }
 
-// claimAtHome changes l only if it succeeds.
-func claimAtHome(ctx context.Context, a *archive.Archive, l *head.Ledger, take func(*head.Ledger)) error {
+// claimAtHome follows the family's ledger from url through up to so many moves. It changes l only if it succeeds.
+func claimAtHome(ctx context.Context, a *archive.Archive, url string, l *head.Ledger, take func(*head.Ledger), moves int) error {
 	if a.Options().Open == nil {
 		return errors.ErrUnsupported
 	}
-	b, err := a.Options().Open(ctx, l.Home)
+	b, err := a.Options().Open(ctx, url)
 	if err != nil {
 		return err
 	}
@@ -119,16 +125,47 @@ func claimAtHome(ctx context.Context, a *archive.Archive, l *head.Ledger, take f
 		if home.Family != l.Family || home.Home != "" {
 			return errHomeGone
 		}
+		if url = home.MovedTo; url != "" {
+			return errMoved
+		}
 		taken = *l
 		taken.Own, taken.Next = slices.Clone(l.Own), max(l.Next, home.Next)
 		take(&taken)
 		home.Next = taken.Next
 		return nil
-	}); err != nil {
+	}); errors.Is(err, errMoved) && moves > 0 {
+		return claimAtHome(ctx, a, url, l, take, moves-1)
+	} else if err != nil {
 		return err
 	}
 	*l = taken
 	return nil
+}
+
+// Move takes a cluster's ledger to its new home. If it is the family's, the old one sends the restores on, or both would give out the same blocks.
+func Move(ctx context.Context, from, to *archive.Archive) error {
+	var old head.Ledger
+	err := updateLedger(ctx, from, from.Bucket(), func(l *head.Ledger) error {
+		if old = *l; l.Family == 0 {
+			return errHomeGone
+		}
+		if l.Home == "" {
+			l.MovedTo = to.Options().URL
+		}
+		return nil
+	})
+	if errors.Is(err, errHomeGone) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
+		if l.Family == 0 {
+			*l = old
+		}
+		l.Next, l.MovedTo = max(l.Next, old.Next), ""
+		return nil
+	})
 }
 
 func newFamily() uint64 { return max(rand.Uint64(), 1) }
