@@ -20,6 +20,8 @@ const (
 	elementBytes = 16
 	// bucketHeaderBytes begin a bucket's value, with its root page. If that is 0, its only page follows.
 	bucketHeaderBytes = 16
+	// A sound value may well end in endZerosMax zeros: a number does, and each of Kubernetes' objects ends in one.
+	endZerosMax = 8
 )
 
 var errZeros = fmt.Errorf("%w: from inside a value on it has only zeros, as an interrupted copy does. "+
@@ -82,17 +84,15 @@ func (d *database) items(bucket []byte) (map[string][]byte, error) {
 	})
 }
 
-// check stands in for a hash. It fails unless all buckets have pages that are well formed and their own, and no value reaches zerosFrom.
+// check stands in for a hash. It fails unless all buckets have pages that are well formed and their own, and no value reaches far past zerosFrom.
 func (d *database) check(zerosFrom int64) error {
-	w := d.newWalk(oldestFirst, nil)
-	for name, bucket := range d.buckets {
-		w.do = func(_ []byte, value stored) error {
-			// Only that bucket has numbers of a fixed length. Zeros that spoil one also spoil the key that follows, or its own form.
-			if name != string(metaBucket) && len(value.bytes) > 0 && value.offset+int64(len(value.bytes)) > zerosFrom {
-				return errZeros
-			}
-			return nil
+	w := d.newWalk(oldestFirst, func(_ []byte, value stored) error {
+		if value.offset+int64(len(value.bytes)) > max(zerosFrom, value.offset)+endZerosMax {
+			return errZeros
 		}
+		return nil
+	})
+	for _, bucket := range d.buckets {
 		if err := w.bucket(bucket); err != nil {
 			return err
 		}

@@ -198,7 +198,8 @@ func TestNoWrongBitInTheStructureOfAPageChangesWhatIsRead(t *testing.T) {
 }
 
 func TestADatabaseWhoseEndIsZerosIsRefusedThoughItNeedsNoHash(t *testing.T) {
-	kv := &entry.KeyValue{Key: []byte("k"), Value: entry.ValueOf(bytes.Repeat([]byte("v"), 30_000)), CreateRevision: 9, ModRevision: 9, Version: 1}
+	const kubernetesEnd = "\x1a\x00\x22\x00"
+	kv := &entry.KeyValue{Key: []byte("k"), Value: entry.ValueOf([]byte(strings.Repeat("v", 30_000) + kubernetesEnd)), CreateRevision: 9, ModRevision: 9, Version: 1}
 	seed := store.Seed{Revision: 9, Keys: []*entry.KeyValue{kv}}
 	// This transaction leaves the value in the last pages that are used, and the later ones use early pages again.
 	rewrite := func(tx *bbolt.Tx) error {
@@ -208,7 +209,10 @@ func TestADatabaseWhoseEndIsZerosIsRefusedThoughItNeedsNoHash(t *testing.T) {
 	touch := func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put([]byte("term"), make([]byte, 8)) }
 	database := edited(t, save(t, must(seed.State())), rewrite, touch, touch, touch)
 	want := contents(must(load(t, database, true)))
-	for size := len(database); size > sniffBytes; size -= 211 {
+	end := bytes.LastIndex(database, []byte(kubernetesEnd)) + len(kubernetesEnd)
+	clear(database[end:]) // which no header leads to
+	must(load(t, database, true))
+	for size := end - endZerosMax - 1; size > sniffBytes; size -= 211 {
 		clear(database[size:])
 		if got, err := load(t, database, true); err == nil && !reflect.DeepEqual(contents(got), want) {
 			t.Fatalf("with zeros from %d of %d, it came back different", size, len(database))
