@@ -231,15 +231,15 @@ func (e *Evidence) NeverRan(objects []DataObject) bool {
 }
 
 // onlyBootstrapObjects reports whether the objects are all such as Found writes: a snapshot
-// with serial 0, which no keeper uses, and a chunk of the one entry after it.
+// with serial 0, which no keeper uses, and the chunks after it of the same epoch, which no node ever holds.
 func onlyBootstrapObjects(objects []DataObject) bool {
 	return !slices.ContainsFunc(objects, func(o DataObject) bool {
 		switch o.Kind {
 		case objname.SnapshotsPrefix:
 			return o.Serial != 0
 		case objname.ChunksPrefix:
-			return o.First != o.Last || o.First > 1 && !slices.ContainsFunc(objects, func(s DataObject) bool {
-				return s.Kind == objname.SnapshotsPrefix && s.Writer == o.Writer && s.Last+1 == o.First
+			return o.Last > 1 && !slices.ContainsFunc(objects, func(s DataObject) bool {
+				return s.Kind == objname.SnapshotsPrefix && s.Writer == o.Writer && s.Last < o.First
 			})
 		}
 		return true
