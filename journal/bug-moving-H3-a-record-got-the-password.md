@@ -9,6 +9,9 @@ A flag that names the nodes was weighed. It would have broken every encrypted im
 
 **Other uses of a record.** A peer's address needs no signature, since a peer proves the key in each connection. `cairn status` has no key, and sends nothing but a request for the report. Settings, sizes and marks can only stop a cluster or cost it history, as deleting objects can.
 
-**Cost.** One optional field, which earlier builds ignore. An encrypted import needs nodes of this build. A voter that has been down since before the upgrade is not listed by nodes that never met it.
+**The same mistake.** A restored cluster dialled the URL in its ledger of revisions, with its credentials for the store. With encryption it refuses any `endpoint` there but its own bucket's, and treats that ledger as out of reach.
+A signature would have had to be renewed at each change of key, and earlier ledgers have none.
 
-**Tests.** `TestWithEncryptionTheBucketChoosesNeitherTheNodesNorTheirScheme`, `TestAnEncryptedClusterListsNoAddressThatOnlyTheBucketVouchesFor`.
+**Cost.** An encrypted cluster that was restored from another endpoint keeps apart from its source only by chance. One optional field, which earlier builds ignore. An encrypted import needs nodes of this build. A voter that has been down since before the upgrade is not listed by nodes that never met it.
+
+**Tests.** `TestWithEncryptionTheBucketChoosesNeitherTheNodesNorTheirScheme`, `TestAnEncryptedClusterListsNoAddressThatOnlyTheBucketVouchesFor`, `TestTheLedgerSendsAnEncryptedClustersCredentialsToNoOtherEndpoint`.

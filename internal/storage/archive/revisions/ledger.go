@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -116,6 +117,9 @@ func claimAtHome(ctx context.Context, a *archive.Archive, url string, l *head.Le
 	if a.Options().Open == nil {
 		return errors.ErrUnsupported
 	}
+	if a.Options().Keys != nil && hasOtherEndpoint(url, a.Options().URL) {
+		return errOtherEndpoint
+	}
 	b, err := a.Options().Open(ctx, url)
 	if err != nil {
 		return err
@@ -166,6 +170,19 @@ func Move(ctx context.Context, from, to *archive.Archive) error {
 		l.Next, l.MovedTo = max(l.Next, old.Next), ""
 		return nil
 	})
+}
+
+// The ledger is not authenticated, and whatever address it names would be sent this process's credentials for the store.
+var errOtherEndpoint = errors.New("an encrypted cluster dials no endpoint but its own bucket's")
+
+// hasOtherEndpoint reports whether stored names an endpoint, unless own names the same for the same kind of store.
+func hasOtherEndpoint(stored, own string) bool {
+	s, err := url.Parse(stored)
+	o, ownErr := url.Parse(own)
+	if err != nil || ownErr != nil {
+		return true
+	}
+	return s.Query().Has("endpoint") && (s.Scheme != o.Scheme || !slices.Equal(s.Query()["endpoint"], o.Query()["endpoint"]))
 }
 
 func newFamily() uint64 { return max(rand.Uint64(), 1) }
