@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,10 +39,23 @@ type pass struct {
 
 func (p *deps) bucketHash() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(p.Bucket))) }
 
-// newPassKey returns nil without --succession.
+// mayHavePass reports whether a copy of the file would let in nobody who is to be kept out.
+func (p *deps) mayHavePass() bool {
+	if p.keys != nil || p.PeerTLS.CA != "" || p.InsecureListen {
+		return true
+	}
+	address, err := net.ResolveTCPAddr("tcp", p.PeerListen)
+	return err == nil && address.IP.IsLoopback()
+}
+
+// newPassKey returns nil if this node is to have no pass.
 func (p *deps) newPassKey() (key ed25519.PrivateKey) {
-	if p.Protocol.Succession != protocol.SuccessionOff {
+	switch {
+	case p.Protocol.Succession == protocol.SuccessionOff:
+	case p.mayHavePass():
 		_, key, _ = ed25519.GenerateKey(nil) // the system's source never fails
+	default:
+		p.logger.Warn("this node cannot restart during an outage of the bucket, since a copy of its disk could then join too; give --peer-trusted-ca-file to allow it")
 	}
 	return key
 }
@@ -56,7 +70,7 @@ func (p *deps) readPass() *pass {
 		file, err = p.keys.Reader(file)
 	}
 	sound := err == nil && json.NewDecoder(file).Decode(&s) == nil && s.Version == passVersion && len(s.Key) == ed25519.PrivateKeySize
-	if !sound || p.needsBucket || s.Bucket != p.bucketHash() || p.Protocol.Succession == protocol.SuccessionOff {
+	if !sound || p.needsBucket || s.Bucket != p.bucketHash() || p.Protocol.Succession == protocol.SuccessionOff || !p.mayHavePass() {
 		return nil
 	}
 	return &s

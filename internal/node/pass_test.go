@@ -2,14 +2,17 @@ package node
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
 
 func TestAPassIsEncryptedAndOfUseOnlyToTheSameNode(t *testing.T) {
@@ -37,6 +40,29 @@ func TestAPassIsEncryptedAndOfUseOnlyToTheSameNode(t *testing.T) {
 		other := config
 		if change(&other); (&deps{Config: other}).readPass() != nil {
 			t.Errorf("it is used with %s", what)
+		}
+	}
+}
+
+func TestANodeHasNoPassIfThatAloneWouldLetAStrangerIn(t *testing.T) {
+	for what, c := range map[string]struct {
+		config Config
+		want   bool
+	}{
+		"nothing else":      {Config{PeerListen: ":2380"}, false},
+		"encryption":        {Config{PeerListen: ":2380", keys: crypttest.Ring(t, "a")}, true},
+		"a CA for peers":    {Config{PeerListen: ":2380", PeerTLS: transport.Files{CA: "ca.crt"}}, true},
+		"a trusted network": {Config{PeerListen: ":2380", InsecureListen: true}, true},
+		"peers on loopback": {Config{PeerListen: "127.0.0.1:2380"}, true},
+	} {
+		c.config.DataDir, c.config.Protocol.Succession = t.TempDir(), protocol.SuccessionAuto
+		p := &deps{Config: c.config, logger: slog.New(slog.DiscardHandler)}
+		earlier, _ := json.Marshal(pass{Version: passVersion, Bucket: p.bucketHash(), Key: make([]byte, ed25519.PrivateKeySize)})
+		if err := p.writePass(earlier); err != nil {
+			t.Fatal(err)
+		}
+		if makes, uses := p.newPassKey() != nil, p.readPass() != nil; makes != c.want || uses != c.want {
+			t.Errorf("with %s, it makes one: %v, and uses an earlier one: %v", what, makes, uses)
 		}
 	}
 }
