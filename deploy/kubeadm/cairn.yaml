@@ -55,9 +55,12 @@ spec:
         capabilities: {drop: [ALL]}
       volumeMounts:
         - {name: data, mountPath: /var/lib/cairn}
+        - {name: tmp, mountPath: /tmp}
         - {name: certificates, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
   volumes:
     - name: data
       hostPath: {path: /var/lib/cairn, type: DirectoryOrCreate}
+    # For `cairn restore`, `undo` and `import`.
+    - {name: tmp, emptyDir: {}}
     - name: certificates
       hostPath: {path: /etc/kubernetes/pki/etcd, type: Directory}

@@ -41,6 +41,8 @@ spec:
   serviceName: cairn
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
+  # With that policy a rolling update stops the last pod whatever state the others are in. See ../README.md.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: cairn}
   template:
@@ -111,7 +113,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
-            # Only rollouts and the disruption budget go by this, and they must stop at once.
+            # Only restarts and the disruption budget go by this, and they must stop at once.
             failureThreshold: 1
           # For 4 GB of live data: see docs/operate/sizing.md. A CPU limit would add stalls.
           resources:
@@ -123,10 +125,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/cairn}
+            - {name: tmp, mountPath: /tmp}
             - {name: tls, mountPath: /etc/cairn, readOnly: true}
       volumes:
         - name: tls
           secret: {secretName: cairn-tls}
+        # For `cairn restore`, `undo` and `import`.
+        - {name: tmp, emptyDir: {}}
   volumeClaimTemplates:
     - metadata:
         name: data

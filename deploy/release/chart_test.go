@@ -2,6 +2,10 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,9 +48,13 @@ func helm(t *testing.T, args ...string) (output []byte, complaint string, err er
 }
 
 // render decodes a chart's objects, strictly if Kubernetes itself has their types.
-func render(t *testing.T, chart string, args ...string) (objects []runtime.Object) {
+func render(t *testing.T, chart string, args ...string) []runtime.Object {
 	output, complaint, err := helm(t, append([]string{"template", "prod", chart, "--namespace=space"}, args...)...)
 	require.NoError(t, err, complaint)
+	return decode(t, output)
+}
+
+func decode(t *testing.T, output []byte) (objects []runtime.Object) {
 	strict := serializer.NewCodecFactory(scheme.Scheme, serializer.EnableStrict).UniversalDeserializer()
 	for _, document := range bytes.Split(append([]byte("\n"), output...), []byte("\n---\n"))[1:] {
 		object, _, err := strict.Decode(document, nil, nil)
@@ -138,5 +146,74 @@ func TestBadValuesAreRefusedWithTheirCause(t *testing.T) {
 		if _, complaint, err := helm(t, "template", chart, "--set="+values); err == nil || !strings.Contains(complaint, cause) {
 			t.Errorf("%s gave %v: %s", values, err, complaint)
 		}
+	}
+}
+
+// manifest returns the objects of one of the files in deploy/.
+func manifest(t *testing.T, name string) []runtime.Object {
+	text, err := os.ReadFile("../" + name)
+	require.NoError(t, err)
+	return decode(t, append([]byte("---\n"), text...))
+}
+
+func TestEveryNodesPodHasRoomForTemporaryFiles(t *testing.T) {
+	for name, pod := range map[string]corev1.PodSpec{
+		"chart":    find[*appsv1.StatefulSet](render(t, chart, least...)).Spec.Template.Spec,
+		"manifest": find[*appsv1.StatefulSet](manifest(t, "kubernetes/cairn.yaml")).Spec.Template.Spec,
+		"kubeadm":  find[*corev1.Pod](manifest(t, "kubeadm/cairn.yaml")).Spec,
+	} {
+		require.True(t, slices.ContainsFunc(pod.Containers[0].VolumeMounts, func(m corev1.VolumeMount) bool {
+			return m.MountPath == "/tmp" && !m.ReadOnly && slices.ContainsFunc(pod.Volumes, func(v corev1.Volume) bool { return v.Name == m.Name && v.EmptyDir != nil })
+		}), name)
+	}
+}
+
+// kubernetesWith returns enough of an API server for Helm to look up the chart's StatefulSet.
+func kubernetesWith(statefulSet string) *httptest.Server {
+	resources := func(groupVersion string, kinds ...string) string {
+		for i, kind := range kinds {
+			kinds[i] = fmt.Sprintf(`{"name": "%ss", "kind": %q, "namespaced": true}`, strings.ToLower(kind), kind)
+		}
+		return fmt.Sprintf(`{"groupVersion": %q, "resources": [%s]}`, groupVersion, strings.Join(kinds, ","))
+	}
+	answers := map[string]string{
+		"/version": `{"major": "1", "minor": "34", "gitVersion": "v1.34.0"}`,
+		"/api":     `{"versions": ["v1"]}`,
+		"/apis": `{"groups": [{"name": "apps", "versions": [{"groupVersion": "apps/v1", "version": "v1"}]},
+			{"name": "policy", "versions": [{"groupVersion": "policy/v1", "version": "v1"}]}]}`,
+		"/api/v1":         resources("v1", "Service", "ServiceAccount"),
+		"/apis/policy/v1": resources("policy/v1", "PodDisruptionBudget"),
+		"/apis/apps/v1":   resources("apps/v1", "StatefulSet"),
+
+		"/apis/apps/v1/namespaces/space/statefulsets/prod-cairn": statefulSet,
+	}
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if answers[r.URL.Path] == "" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		io.WriteString(w, answers[r.URL.Path])
+	}))
+}
+
+func TestNoChangeStopsAPodWhileAnotherIsNotReady(t *testing.T) {
+	require.Equal(t, appsv1.OnDeleteStatefulSetStrategyType, find[*appsv1.StatefulSet](manifest(t, "kubernetes/cairn.yaml")).Spec.UpdateStrategy.Type)
+	for _, c := range []struct {
+		status, set string
+		refused     bool
+	}{
+		{`{"replicas": 3, "readyReplicas": 3}`, "nodes=3", false},
+		{`{"replicas": 0}`, "nodes=3", false},
+		{`{"replicas": 3}`, "nodes=3", true},
+		{`{"replicas": 3, "readyReplicas": 2}`, "nodes=3", true},
+		{`{"replicas": 3}`, "upgradeWhileNotReady=true", false},
+		{`{"replicas": 3}`, "updateStrategy=OnDelete", false},
+	} {
+		api := kubernetesWith(`{"apiVersion": "apps/v1", "kind": "StatefulSet", "status": ` + c.status + `}`)
+		defer api.Close()
+		_, complaint, err := helm(t, append([]string{"template", "prod", chart, "--namespace=space", "--is-upgrade", "--dry-run=server", "--disable-openapi-validation",
+			"--kube-apiserver=" + api.URL, "--set=" + c.set}, least...)...)
+		require.Equal(t, c.refused, err != nil, "%v: %s", c, complaint)
+		require.Equal(t, c.refused, strings.Contains(complaint, "pods are ready"), "%v: %s", c, complaint)
 	}
 }

@@ -59,6 +59,7 @@ func (r release) image(architecture string) (v1.Image, error) {
 	files, err := r.tar(append(members,
 		member{name: "LICENSE", from: filepath.Join(root, "LICENSE"), mode: 0o644},
 		member{name: "etc/ssl/certs/ca-certificates.crt", content: publicCAs(), mode: 0o644},
+		member{name: "tmp/", mode: 0o1777},
 		member{name: "usr/local/bin/cairn", from: r.binary("linux", architecture), mode: 0o755},
 		member{name: "var/lib/cairn/", mode: 0o755, owner: imageUser},
 	)...)

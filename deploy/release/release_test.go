@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -113,16 +114,24 @@ func unpackImage(t *testing.T, archive string) string {
 		require.NoError(t, err)
 		config, err := image.ConfigFile()
 		require.NoError(t, err)
-		for files := tar.NewReader(mutate.Extract(image)); ; {
-			h, err := files.Next()
-			require.NoError(t, err, "the image lacks its entry point")
-			if "/"+h.Name == config.Config.Entrypoint[0] {
+		var command string
+		var hasTemp bool
+		files := tar.NewReader(mutate.Extract(image))
+		for h, err := files.Next(); err != io.EOF; h, err = files.Next() {
+			require.NoError(t, err)
+			switch path.Join("/", h.Name) {
+			case "/tmp":
+				hasTemp = h.Typeflag == tar.TypeDir && h.Mode == 0o1777
+			case config.Config.Entrypoint[0]:
 				content, err := io.ReadAll(files)
 				require.NoError(t, err)
-				require.NoError(t, os.WriteFile(filepath.Join(dir, "cairn"), content, os.FileMode(h.Mode)))
-				return filepath.Join(dir, "cairn")
+				command = filepath.Join(dir, "cairn")
+				require.NoError(t, os.WriteFile(command, content, os.FileMode(h.Mode)))
 			}
 		}
+		require.NotEmpty(t, command, "the image lacks its entry point")
+		require.True(t, hasTemp, "the image has no place for the temporary files of a restore")
+		return command
 	}
 	t.Fatal("there is no image for this machine")
 	return ""

@@ -10,6 +10,12 @@ nodes: 3
 # So many of the nodes vote. The rest serve reads and watches.
 voters: 3
 
+# `helm upgrade` is refused unless every pod is ready, since Kubernetes would stop one regardless.
+# This accepts that the cluster may stop, as for an upgrade that mends the pods. Give it with --set, for that upgrade alone.
+upgradeWhileNotReady: false
+# Choose OnDelete if your tool renders the chart without asking the cluster, as Argo CD does: see deploy/README.md.
+updateStrategy: RollingUpdate
+
 image:
   repository: cairn
   tag: ""  # the chart's appVersion

@@ -1,3 +1,12 @@
+{{- /* With the policy Parallel, a rollout stops the last pod whatever state the others are in. */}}
+{{- if and (eq .Values.updateStrategy "RollingUpdate") (not .Values.upgradeWhileNotReady) }}
+{{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace (include "cairn.name" .)) }}
+{{- $ready := int (dig "readyReplicas" 0 $status) }}
+{{- $all := int (dig "replicas" 0 $status) }}
+{{- if lt $ready $all }}
+{{- fail (printf "only %d of %d pods are ready, so stopping one could stop the cluster. Wait until all are. If this upgrade is what mends them, set upgradeWhileNotReady=true for it" $ready $all) }}
+{{- end }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -7,6 +16,7 @@ spec:
   serviceName: {{ include "cairn.name" . }}
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
+  updateStrategy: {type: {{ .Values.updateStrategy }}}
   selector:
     matchLabels:
       {{- include "cairn.selector" . | nindent 6 }}
@@ -102,6 +112,7 @@ spec:
             limits: {memory: {{ .Values.memory }}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/cairn}
+            - {name: tmp, mountPath: /tmp}
             {{- if include "cairn.secret" . }}
             - {name: tls, mountPath: /etc/cairn, readOnly: true}
             {{- end }}
@@ -113,6 +124,8 @@ spec:
         - name: tls
           secret: {secretName: {{ quote . }}}
         {{- end }}
+        # For `cairn restore`, `undo` and `import`.
+        - {name: tmp, emptyDir: {}}
         {{- if .Values.encryption.secretName }}
         - {{ include "cairn.keyVolume" . }}
         {{- end }}
