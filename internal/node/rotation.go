@@ -91,7 +91,18 @@ func (r *rotation) step(ctx context.Context) error {
 	case goal == named[0] || goal == crypt.ID{}:
 		return nil
 	}
-	if err := r.awaitNodes(ctx, "has not put it first in its key file, above the present one", func(k keyReport) crypt.ID { return k.wanted }); err != nil {
+	agreed := func() error {
+		return r.awaitNodes(ctx, "has not put it first in its key file, above the present one", func(k keyReport) crypt.ID { return k.wanted })
+	}
+	// In an outage an amendment waits for hours, by when the old files may be back. So an empty one does the waiting.
+	if err := agreed(); err != nil {
+		return err
+	}
+	r.m.logger.Info("every node has the new encryption key", "key", goal)
+	if err := r.Amend(ctx, head.Amendment{}); err != nil {
+		return err
+	}
+	if err := agreed(); err != nil {
 		return err
 	}
 	r.m.logger.Info("changing the encryption key", "from", named[0], "to", goal)
@@ -111,7 +122,10 @@ func (r *rotation) retire(ctx context.Context, named []crypt.ID) error {
 		return nil
 	}
 	// A node whose disk is under the new key has stopped using the old one, also for a log that it saves.
-	if err := r.awaitNodes(ctx, "no longer has it in its key file, or still needs an old key for its disk", func(k keyReport) crypt.ID { return k.onDisk }); err != nil {
+	prepared := func() error {
+		return r.awaitNodes(ctx, "no longer has it in its key file, or still needs an old key for its disk", func(k keyReport) crypt.ID { return k.onDisk })
+	}
+	if err := prepared(); err != nil {
 		return err
 	}
 	// This head has any inline chunk that was packed before.
@@ -119,6 +133,9 @@ func (r *rotation) retire(ctx context.Context, named []crypt.ID) error {
 		return err
 	}
 	if err := r.m.archive.Rekey(ctx, r.Head()); err != nil {
+		return err
+	}
+	if err := prepared(); err != nil { // a file may have been put back meanwhile
 		return err
 	}
 	if err := r.Amend(ctx, head.Amendment{Encryption: named[:1]}); err != nil {

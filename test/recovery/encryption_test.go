@@ -381,3 +381,28 @@ func TestTheEntriesThatNoClientAsksForHaveSaltsToo(t *testing.T) {
 	s.must(err)
 	s.requireSalts(crypttest.Ring(t, "a"))
 }
+
+func TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands(t *testing.T) {
+	t.Parallel()
+	keyFile := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keyFile, 3)
+	_, err := s.AwaitHead(s.ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })
+	s.must(err)
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	s.must(s.Emulator().Set(s.ctx, emulator.Settings{Outage: emulator.OutageErrors}))
+	crypttest.Write(t, keyFile, "new", "old")
+	s.must(cluster.Await(s.ctx, "the nodes to agree", func(context.Context) error { return mustMention(leader.Log(), "every node has the new encryption key") }))
+
+	// A node reports trouble with a wrong file, which shows that it has read that.
+	crypttest.Write(t, keyFile, "other")
+	for _, n := range s.Nodes() {
+		s.must(cluster.Await(s.ctx, "the file to be read", func(context.Context) error { return mustMention(n.Log(), string(crypt.ErrWrongKey)) }))
+	}
+	crypttest.Write(t, keyFile, "old")
+	s.must(s.Emulator().Set(s.ctx, emulator.Settings{}))
+	s.plant()
+	if h, err := s.Head(s.ctx); !slices.Equal(h.Encryption, crypttest.Ring(t, "old").Needed()) {
+		t.Errorf("the head names the keys %v: %v", h.Encryption, err)
+	}
+}

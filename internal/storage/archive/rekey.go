@@ -143,20 +143,35 @@ func asChanged(err error) error {
 	return err
 }
 
-// Rekey returns once no object needs any but the current key, which h names. Only the leader may call it.
+// errKeyWithdrawn ends a rewrite under a key that may be only in memory.
+var errKeyWithdrawn = errors.New("the key file no longer has the new key")
+
+// Rekey returns once no object needs any but the current key, which h names. That goes for what
+// an interrupted restore or import has left too, which has the same data. Only the leader may call it.
 func (a *Archive) Rekey(ctx context.Context, h head.Head) error {
 	if current := a.opts.Keys.Current(); !a.uploads.areAllUnder(current) || !InlineIsUnder(current, h.Chunks) {
 		return ErrOldKeyInUse
 	}
-	objects, err := a.listEncrypted(ctx, h.Cluster)
+	clusters, err := a.Clusters(ctx)
 	if err != nil {
 		return err
+	}
+	var objects []bucket.Object
+	for _, cluster := range clusters {
+		listed, err := a.listEncrypted(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		objects = append(objects, listed...)
 	}
 	progress := a.newProgress("encrypting the bucket with the new key", len(objects))
 	weigh := func(o bucket.Object) int64 {
 		return rekeyShare * max(o.Bytes, a.opts.TransferBytes/int64(a.opts.Parallelism))
 	}
 	return pipeline(ctx, a, objects, weigh, func(ctx context.Context, o bucket.Object) (struct{}, error) {
+		if keys := a.opts.Keys; !keys.FileHas(keys.Current()) {
+			return struct{}{}, errKeyWithdrawn
+		}
 		return struct{}{}, a.Retry(ctx, func() error {
 			if err := a.rekeyObject(ctx, o); !errors.Is(err, bucket.ErrNotFound) {
 				return err

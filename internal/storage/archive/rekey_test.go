@@ -14,6 +14,8 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -229,5 +231,59 @@ func TestACopyFromBeforeAChangeOfTheKeyDoesNotReplaceOneFromAfter(t *testing.T) 
 	Must(0, l.Archive.Retry(l.Ctx, func() error { return l.Archive.PutOnce(l.Ctx, name, data) }))
 	if crypt.IDOf(l.Contents(name)[SectionHeaderBytes:]) != l.Latest.Encryption[0] {
 		t.Error("the object has the old key")
+	}
+}
+
+func TestRekeyReachesWhatAnInterruptedRestoreLeft(t *testing.T) {
+	l := newEncryptedLeader(t)
+	left := NewLeaderOf(t, l.Latest.Cluster+1, l.Opts, Policy{SnapshotChunks: 2})
+	left.Run(4, 8)
+	l.CopyObjectsOf(left)
+	nameKeys(l, "new", "old")
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	objects := Must(l.Archive.ListEncrypted(l.Ctx, left.Latest.Cluster))
+	if len(objects) == 0 || slices.ContainsFunc(objects, func(o bucket.Object) bool {
+		return crypt.IDOf(l.Contents(o.Name)[SectionHeaderBytes:]) != l.Latest.Encryption[0]
+	}) {
+		t.Errorf("some of its %d objects have the old key", len(objects))
+	}
+}
+
+func TestRekeyStopsOnceTheOldKeyFileIsPutBack(t *testing.T) {
+	l := newEncryptedLeader(t)
+	nameKeys(l, "new", "old")
+	path, o := crypttest.File(t, "new", "old"), l.Opts
+	o.Keys, o.Parallelism = Must(crypt.Load(path)), 1
+	a, puts := New(l.Bucket, o), 0
+	Must(a.ReadHead(l.Ctx))
+	l.Bucket.Intercept(func(verb, _ string) error {
+		if verb == "put" {
+			puts++
+			crypttest.Write(t, path, "old")
+			_ = o.Keys.Reload()
+		}
+		return nil
+	})
+	if err := a.Rekey(l.Ctx, l.Latest.Head); err == nil || puts != 1 {
+		t.Errorf("it rewrote %d objects, and ended with %v", puts, err)
+	}
+}
+
+func TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate(t *testing.T) {
+	known.Bug(t, "N22", "wrong encryption key")
+	l := newEncryptedLeader(t)
+	deposed := l.CopyBucket()
+	deposed.Run(1, 3)
+	orphan := objname.Chunk(deposed.Latest.Chunks[len(deposed.Latest.Chunks)-1])
+	l.TakeOver()
+	nameKeys(l, "new", "old")
+	l.Run(3, 8)
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	nameKeys(l, "new")
+	l.Replace(orphan, deposed.Contents(orphan))
+	l.Replace(objname.Head, nil)
+	l.Opts.Keys = crypttest.Ring(t, "new")
+	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); err != nil {
+		t.Error(err)
 	}
 }
