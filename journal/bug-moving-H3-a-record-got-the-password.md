@@ -12,6 +12,6 @@ A flag that names the nodes was weighed. It would have broken every encrypted im
 **The same mistake.** A restored cluster dialled the URL in its ledger of revisions, with its credentials for the store. With encryption it refuses any `endpoint` there but its own bucket's, and treats that ledger as out of reach.
 A signature would have had to be renewed at each change of key, and earlier ledgers have none.
 
-**Cost.** An encrypted cluster that was restored from another endpoint keeps apart from its source only by chance. One optional field, which earlier builds ignore. An encrypted import needs nodes of this build. A voter that has been down since before the upgrade is not listed by nodes that never met it.
+**Cost.** An encrypted cluster that was restored from another endpoint keeps apart from its source only by chance. One optional field, which earlier builds ignore. An encrypted import needs nodes of this build. After a change of key it may wait for their records, which are signed anew each minute. A voter that has been down since before the upgrade is not listed by nodes that never met it.
 
 **Tests.** `TestWithEncryptionTheBucketChoosesNeitherTheNodesNorTheirScheme`, `TestAnEncryptedClusterListsNoAddressThatOnlyTheBucketVouchesFor`, `TestTheLedgerSendsAnEncryptedClustersCredentialsToNoOtherEndpoint`.

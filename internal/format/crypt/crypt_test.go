@@ -181,3 +181,13 @@ func TestNoHeadBringsBackAKeyThatTheOperatorHasDoneWith(t *testing.T) {
 		follow(nil, old, next)
 	})
 }
+
+func TestAfterARestartTheDiskShowsWhetherAHeadGoesBackToAnOldKey(t *testing.T) {
+	for disk, want := range map[string]error{"old": nil, "new": crypt.ErrWrongKey} {
+		r := crypttest.Ring(t, "new", "old")
+		r.Assume(id(t, disk))
+		if err := r.Follow(&head.Head{Cluster: 7, Counter: 9, Manifest: head.Manifest{Encryption: []crypt.ID{id(t, "old")}}}); !errors.Is(err, want) {
+			t.Errorf("with a disk under the %s key: %v", disk, err)
+		}
+	}
+}
