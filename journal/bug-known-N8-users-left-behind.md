@@ -7,13 +7,13 @@
 **Fix.** The run that switches then checks that etcd still refuses writes, is at the same revision, and has no newer users. Otherwise it fails, and says that the cluster takes writes. Any later run makes the same check.
 That run cannot see a change if the cluster's own users have had as many since.
 
-**Still open.** After the command has exited, etcd takes changes to users, and answers reads and renewals, until it is stopped. A run in which nobody calls it and one in which somebody does look alike to the cluster and the command.
+**Still open.** After the command has exited, etcd takes changes to users, and answers reads and renewals, until it is stopped. That is not shown to be beyond a fix: taking away etcd's quorum is left to try.
 
 | to stop etcd for good | |
 |---|---|
 | Another alarm | None covers users, reads or renewals. |
 | Delete its users, or enable authentication | The command needs root to check anything later, and root can undo it. It does nothing for clients with root's certificate. |
-| Take away its quorum, by changing its members | Weighed and not built. It cannot be taken back, a later run could check nothing, and serializable reads go on. |
+| Take away its quorum, by changing its members | Weighed and not tried. It cannot be taken back, a later run could check nothing, and serializable reads go on. |
 | Stay until etcd has stopped | Scripts stop etcd only once the command has exited. |
 
 **Cost.** Three calls to etcd before the command exits.
