@@ -64,7 +64,7 @@ type deadline struct {
 	// Until the entry that makes the lease active is committed:
 	awaits       entry.Index // that entry, and then 0
 	margin       int64
-	loggedExpiry int64 // holds even if that entry is lost
+	loggedExpiry int64 // holds even if that entry is lost; 0 for a grant
 }
 
 func (d *deadline) extend(clock, margin int64) {
@@ -91,12 +91,24 @@ func (ds *Deadlines) Decide(newest, committed *State, quota Quota, operands *Ope
 	case c.Kind == KindGrant && body != nil:
 		ds.activate(newest, Lease{ID: c.Lease, TTL: max(c.TTL, LeaseTTLMin)}, c.Margin)
 	case c.Kind == KindClock:
-		v.Leases = make([]LeaseResult, 1)
-		if l, alive := newest.Lease(c.Lease); alive {
-			v.Leases[0] = LeaseResult{TTL: l.TTL, Expiry: ds.expiry(l)}
-		}
+		v.Leases = []LeaseResult{ds.timeLeft(newest, committed, c.Lease)}
 	}
 	return v, body
+}
+
+// timeLeft answers for a lease as it is committed. It is Pending if an end that may never commit has made ds forget its deadline.
+func (ds *Deadlines) timeLeft(newest, committed *State, id int64) LeaseResult {
+	l, alive := committed.Lease(id)
+	latest, goesOn := newest.Lease(id)
+	d := ds.byID[id]
+	regranted := d != nil && d.awaits > committed.position.Index && d.loggedExpiry == 0
+	switch {
+	case !alive || goesOn && !regranted:
+		l = latest
+	case l.Active && (d == nil || regranted):
+		return LeaseResult{TTL: l.TTL, Expiry: l.Expiry, Pending: true}
+	}
+	return LeaseResult{TTL: l.TTL, Expiry: ds.expiry(l)}
 }
 
 // expiry returns a time that covers all that has been promised for l.

@@ -99,3 +99,35 @@ func TestALeaseThatIsGrantedAgainHasOnlyItsNewDeadline(t *testing.T) {
 		t.Errorf("its renewal got %+v", r)
 	}
 }
+
+func TestALeasesTimeLeftShowsNothingOfAnEndThatHasNotCommitted(t *testing.T) {
+	for name, c := range map[string]struct {
+		uncommitted []Command
+		mayWait     bool
+	}{
+		"a revocation":        {[]Command{{Kind: KindRevoke, Lease: 1}}, false},
+		"and a grant as well": {[]Command{{Kind: KindRevoke, Lease: 1}, grant(1, 10)}, true},
+	} {
+		l := newLeader()
+		l.do(grant(1, 10))
+		for range 10 { // which takes it far past the expiry that was logged
+			l.do(renew(1))
+			l.pass(3000)
+		}
+		committed, newest := l.State, l.State
+		decide := func(c Command) Result {
+			v, body := l.deadlines.Decide(newest, committed, Quota{}, new(Operands), Proposal{Command: c}, l.now)
+			if body != nil {
+				newest, _ = newest.Apply(entry.Next(newest.Position(), l.epoch, l.now, *body))
+			}
+			return v
+		}
+		want := decide(Command{Kind: KindClock, Lease: 1}).Leases[0]
+		for _, command := range c.uncommitted {
+			decide(command)
+		}
+		if got := decide(Command{Kind: KindClock, Lease: 1}).Leases[0]; got != want && !(c.mayWait && got.Pending) {
+			t.Errorf("after %s: %+v, and not %+v", name, got, want)
+		}
+	}
+}

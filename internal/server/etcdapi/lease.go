@@ -8,8 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
@@ -89,8 +91,7 @@ func (s *Server) revokeResponse(v store.Result, err error) (*pb.LeaseRevokeRespo
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	began := time.Now()
-	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock, Lease: r.ID})
+	v, began, err := s.askTimeLeft(ctx, r.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +120,20 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 		}
 	}
 	return response, err
+}
+
+// askTimeLeft returns the leader's word on a lease, once that does not depend on an entry that has yet to commit, and when it was asked.
+func (s *Server) askTimeLeft(ctx context.Context, id int64) (v store.Result, asked time.Time, err error) {
+	for began := time.Now(); ; {
+		asked = time.Now()
+		if v, err = s.submitOwn(ctx, store.Command{Kind: store.KindClock, Lease: id}); err != nil || !v.Leases[0].Pending {
+			return v, asked, err
+		}
+		waited := time.Since(began)
+		if waited > s.options.ReadTimeout || wait.Sleep(ctx, min(max(waited/2, renewalPauseMin), renewalPauseMax)) != nil {
+			return v, asked, rpctypes.ErrGRPCTimeout
+		}
+	}
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {

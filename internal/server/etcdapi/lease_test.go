@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -273,5 +274,19 @@ func TestRenewalsAreAnsweredInOrderWhoeverTakesAndAnswersThem(t *testing.T) {
 	}
 	if _, err := stream.Recv(); err != io.EOF {
 		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+func TestTimeToLiveWaitsForTheLeaderToKnow(t *testing.T) {
+	node := apitest.NewNode(t)
+	var asked atomic.Int32
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		if p.Command.Kind == store.KindClock && asked.Add(1) == 1 {
+			return store.Result{Clock: math.MaxInt32, Leases: []store.LeaseResult{{TTL: 600, Pending: true}}}, nil
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	if ttl := must(f.TimeToLive(t.Context(), must(f.Grant(t.Context(), 600)).ID)).TTL; ttl <= 0 {
+		t.Error("a live lease has TTL", ttl)
 	}
 }
