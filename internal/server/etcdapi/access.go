@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -71,10 +72,25 @@ func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Ca
 		state = s.history.Current()
 		caller, refusal = s.checkAccess(ctx, state, may)
 	}
-	if refusal != auth.Allowed {
-		s.options.ObserveDenial(refusal.Stage())
+	if refusal == auth.Allowed {
+		return state, caller, nil
+	}
+	s.options.ObserveDenial(refusal.Stage())
+	// Clients sign in again on the exact words for a bad token, which helps unless its user is unknown here.
+	if refusal.Stage() == auth.DeniedPermission || refusal == auth.InvalidToken && caller.Name != "" && state.Policy().User(caller.Name) == nil {
+		return state, caller, s.asFarAsKnown(refusal.Err())
 	}
 	return state, caller, refusal.Err()
+}
+
+// asFarAsKnown returns a denial as this node may give it. One that is read-only cannot
+// catch up with the leader, so it does not use etcd's words, which clients take for final.
+func (s *Server) asFarAsKnown(denial error) error {
+	if !s.backend.Cluster().ReadOnly {
+		return denial
+	}
+	why := status.Convert(denial)
+	return status.Error(why.Code(), "cairn: this node is read-only, and may be behind: by the users that it has, "+strings.TrimPrefix(why.Message(), "etcdserver: "))
 }
 
 func (s *Server) checkAccess(ctx context.Context, state *store.State, may rule) (auth.Caller, auth.Refusal) {

@@ -444,3 +444,33 @@ func TestANodeThatHasNotHeardOfUsersRenewsNoLeaseForAStranger(t *testing.T) {
 		t.Errorf("a stranger got %v", response)
 	}
 }
+
+type readOnlyNode struct{ *apitest.Node }
+
+func (n readOnlyNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.ReadOnly = true
+	return c
+}
+
+// The cluster may have confirmed the right, the user or the password that it has yet to hear of.
+func TestAReadOnlyNodeSaysThatItsDenialsMayBeBehind(t *testing.T) {
+	f := serveUsers(t)
+	_, address := f.node.Serve(t, readOnlyNode{f.node}, etcdapi.Options{})
+	conn, alice, bob := dialFrom(t, 1, address), f.as("alice"), f.as("bob")
+	administer(f.node, auth.Change{Op: auth.DeleteUser, User: "bob"})
+	read := &pb.RangeRequest{Key: []byte("bob/a"), Serializable: true}
+	for name, c := range map[string]struct {
+		err  error
+		code codes.Code
+	}{
+		"a right":    {failure(pb.NewKVClient(conn).Range(alice, read)), codes.PermissionDenied},
+		"a token":    {failure(pb.NewKVClient(conn).Range(bob, read)), codes.Unauthenticated},
+		"a user":     {failure(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "bob"})), codes.InvalidArgument},
+		"a password": {failure(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "alice"})), codes.InvalidArgument},
+	} {
+		if status.Code(c.err) != c.code || !strings.Contains(c.err.Error(), "may be behind") {
+			t.Errorf("%s: %v", name, c.err)
+		}
+	}
+}

@@ -49,13 +49,15 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	case user == nil:
 		s.options.ObserveDenial(auth.DeniedPassword)
-		return nil, rpctypes.ErrGRPCAuthFailed
+		return nil, s.asFarAsKnown(rpctypes.ErrGRPCAuthFailed)
 	case user.Options.GetNoPassword():
 		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, auth.NoPassword.Err()
 	}
 	if err := s.checkPassword(ctx, user, r.Password); errors.Is(err, context.Canceled) && s.running.Err() != nil {
 		return nil, errStoppedSignIn
+	} else if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+		return nil, s.asFarAsKnown(err)
 	} else if err != nil {
 		return nil, err
 	}
