@@ -174,7 +174,7 @@ func (s *Stream) finish() {
 	if w := r.watcher; w != nil && r.Created {
 		w.told = r.Start - 1
 	} else if w != nil {
-		w.told = r.Revision
+		w.told, w.heard = r.Revision, true
 	}
 	*r = Response{}
 	s.busy, s.sendingSince = s.timeSending(), time.Time{}

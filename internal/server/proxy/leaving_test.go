@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,8 +17,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // compactAll compacts up to a new revision, which it returns. It also waits until that news has passed any proxy.
@@ -91,5 +95,49 @@ func TestAStreamMovesToAPreferredNodeThoughAProgressRequestWasDropped(t *testing
 		// Each compaction brings a checkpoint, at which a stream may move.
 		_, err := node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: w.put("other")}, Caller: auth.Node})
 		must(t, err)
+	}
+}
+
+// watchAfterAPut returns the first event of a stock client's watch from the present, whose stream end has ended.
+func watchAfterAPut(t *testing.T, node *apitest.Node, c *clientv3.Client, end func()) string {
+	must(t, errorOf(c.Put(t.Context(), "key", "before")))
+	watch := c.Watch(t.Context(), "key")
+	end()
+	_, err := node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: key, Value: []byte("after")}), Caller: auth.Node})
+	must(t, err)
+	for r := range watch {
+		if must(t, r.Err()); len(r.Events) > 0 {
+			return string(r.Events[0].Kv.Value)
+		}
+	}
+	return "none"
+}
+
+func TestAStockClientThatIsMadeToResumeGetsNoWriteFromBeforeItsWatch(t *testing.T) {
+	t.Parallel()
+	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
+		node := populated(t)
+		administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
+		alice := connect(node, clientv3.Config{Username: "alice", Password: "alice"})
+		lost := alice.Watch(t.Context(), "sibling")
+		if got := watchAfterAPut(t, node, alice, func() { administer(t, node, revokeSibling); lastError(lost) }); got != "after" {
+			t.Errorf("the watch got the write from %s it", got)
+		}
+	})
+}
+
+// The request that resumes it has the same bytes as a new one for a watch from that revision.
+func TestAStockClientWhoseConnectionBreaksGetsNoWriteFromBeforeItsWatch(t *testing.T) {
+	known.Bug(t, "callers-4", "the watch got the write from before it")
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	conns := make(chan net.Conn, 16)
+	c := dial(t, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", address)
+		conns <- conn
+		return conn, err
+	})}}, address)
+	if got := watchAfterAPut(t, node, c, func() { (<-conns).Close() }); got != "after" {
+		t.Errorf("the watch got the write from %s it", got)
 	}
 }

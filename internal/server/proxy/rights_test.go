@@ -206,9 +206,13 @@ func loseARight(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clie
 	if r := <-alice.Watch(ctx, "sibling"); r.Err() == nil || !strings.Contains(r.Err().Error(), "permission denied") {
 		t.Errorf("the next attempt: %v", r.Err())
 	}
-	_, err := alice.Put(ctx, "key", "")
+	put, err := alice.Put(ctx, "key", "")
 	must(t, err)
-	if r := <-kept; len(r.Events) != 1 {
+	r := <-kept
+	if r.IsProgressNotify() {
+		r = <-kept
+	}
+	if len(r.Events) != 1 || r.Events[0].Kv.ModRevision != put.Header.Revision {
 		t.Errorf("the other watch: %+v, %v", r, r.Err())
 	}
 }
