@@ -27,6 +27,8 @@ const (
 	sparingLearnersMin = 6
 	// followPause is the least time between a stream's attempts to follow its Affinity.
 	followPause = 10 * time.Second
+	// Each try is at a node that is chosen by chance. After roomTriesMax the caller resumes the stream, so that the watches that fit go on.
+	roomTriesMax = 16
 )
 
 // A Scope is which nodes a pool uses.
@@ -168,7 +170,7 @@ func (k *picker) review(old *placement, now func() time.Time) *placement {
 func (s *stream) isLeftBehind() bool {
 	a := s.current.attempt
 	p := a.pool.Load()
-	if p == nil || s.closedSend {
+	if _, isWatch := s.position.(*watchPosition); p == nil || s.closedSend && !isWatch { // any other is about to end
 		return false
 	}
 	k := p.picker.Load()
@@ -188,8 +190,10 @@ func (s *stream) followAffinity() {
 	}
 }
 
-// followedInVain reports whether s has just left a node that served it for one that, by this response, has no room for a watch.
-func (s *stream) followedInVain(response any) bool {
+// mayFindRoom reports whether s should try another node, since by this response the present one has no room for one of its watches.
+// It goes on for as long as it has just left a node that served it, and otherwise for roomTriesMax nodes.
+func (s *stream) mayFindRoom(response any) bool {
 	r, _ := response.(*pb.WatchResponse)
-	return strings.HasPrefix(r.GetCancelReason(), noRoomPrefix) && time.Since(s.followedAt) < followPause
+	s.roomTries++
+	return strings.HasPrefix(r.GetCancelReason(), noRoomPrefix) && (s.roomTries <= roomTriesMax || time.Since(s.followedAt) < followPause)
 }

@@ -174,10 +174,11 @@ type stream struct {
 	openOther func(context.Context, *grpc.StreamDesc, string) (grpc.ClientStream, error) // makes a call that is not sent again
 
 	// These belong to the receiver.
-	moved   bool
-	follows bool // it is to follow its Affinity before it receives more
-	loop    retryLoop
-	err     error // that ended the stream
+	moved     bool
+	roomTries int  // since all its watches last had room
+	follows   bool // it is to follow its Affinity before it receives more
+	loop      retryLoop
+	err       error // that ended the stream
 
 	shrunk chan struct{} // wakes a caller that waits for the backlog to shrink
 
@@ -346,6 +347,9 @@ func (s *stream) receive(m any) error {
 		s.noteShrinking()
 		h, isHolder := s.position.(holder)
 		held := isHolder && h.holds()
+		if p, ok := s.position.(*watchPosition); ok && len(p.restoring) == 0 {
+			s.roomTries = 0
+		}
 		s.follows = !held && s.movesCheaply(m) && s.isLeftBehind()
 		s.mu.Unlock()
 		if deliver {
@@ -357,7 +361,7 @@ func (s *stream) receive(m any) error {
 		}
 		if errors.Is(err, errWatchLacksToken) && s.signIn() { // the caller would resume from its last event, which may be compacted
 			err = s.move(err)
-		} else if err != nil && s.followedInVain(m) {
+		} else if err != nil && s.mayFindRoom(m) {
 			s.loop.noteStrain()
 			err = s.move(err)
 		}

@@ -68,6 +68,23 @@ func TestACleanStopLeavesAQuietWatchARevisionToResumeFrom(t *testing.T) {
 }
 
 func TestAStreamMovesToAPreferredNodeThoughAProgressRequestWasDropped(t *testing.T) {
+	requireAMove(t, func(stream pb.Watch_WatchClient) {
+		// A stream without watches gets no answer.
+		must(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
+		must(t, errorOf(askFor(stream)))
+	})
+}
+
+// Nearly every JSON watch is such a stream.
+func TestAStreamMovesToAPreferredNodeThoughItsCallerHasClosedItsSide(t *testing.T) {
+	requireAMove(t, func(stream pb.Watch_WatchClient) {
+		must(t, errorOf(askFor(stream)))
+		must(t, stream.CloseSend())
+	})
+}
+
+// requireAMove requires a stream on which begin has watched "key" to move to a node of its proxy's zone, once there is one.
+func requireAMove(t *testing.T, begin func(pb.Watch_WatchClient)) {
 	if testing.Short() {
 		t.Skip("a node is preferred only once it has settled")
 	}
@@ -81,9 +98,7 @@ func TestAStreamMovesToAPreferredNodeThoughAProgressRequestWasDropped(t *testing
 	}))
 	stream, err := pb.NewWatchClient(conn).Watch(signIn(t, conn, "alice"))
 	must(t, err)
-	// A stream without watches gets no answer.
-	must(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
-	must(t, errorOf(askFor(stream)))
+	begin(stream)
 	near := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{Zone: "near"})
 	go near.Serve(late)
 	t.Cleanup(func() { near.Stop(t.Context()) })
@@ -95,6 +110,14 @@ func TestAStreamMovesToAPreferredNodeThoughAProgressRequestWasDropped(t *testing
 		// Each compaction brings a checkpoint, at which a stream may move.
 		_, err := node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: w.put("other")}, Caller: auth.Node})
 		must(t, err)
+	}
+	revision := w.put("key")
+	r := w.next()
+	if r.WatchId == clientv3.InvalidWatchID { // the next node has been asked for progress
+		r = w.next()
+	}
+	if len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		t.Error("after the move:", r)
 	}
 }
 

@@ -43,6 +43,8 @@ const (
 	entryBytes = 32
 	// A caller that has read next to nothing for unreadTimeout has stopped.
 	unreadTimeout = 5 * time.Second
+	// paidAheadFor is time for a replay to reach the response again. It may never come, if its watch is canceled.
+	paidAheadFor = time.Minute
 	// roomPauseMax is the longest that a stream waits before it asks for memory again.
 	roomPauseMax = 250 * time.Millisecond
 )
@@ -84,7 +86,9 @@ type outbox struct {
 	call    *grpcserver.Call
 	sender  sync.WaitGroup // of the goroutine that empties the queue, while there is one
 
-	// These two belong to whoever reads from the node.
+	// These four belong to whoever reads from the node.
+	wanted          int64 // the cost of the responses for which it was last shed, until they have come
+	wantedAt        time.Time
 	announced, paid int64 // the cost of the responses that are on their way, and what is held for them
 
 	mu       sync.Mutex // guards what follows
@@ -158,7 +162,8 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 		return
 	}
 	// The fragments of a response are held until the last. If it asked only for those so far, it might start over for each.
-	needed := o.announced + responseCopies*bytes + o.paid
+	wanted := o.announced + responseCopies*bytes
+	needed := wanted + o.paid
 	failover.Shed(node)
 	o.forget()
 	o.sender.Wait()
@@ -167,7 +172,7 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 			return
 		}
 	}
-	o.paid = needed
+	o.paid, o.wanted, o.wantedAt = needed, wanted, time.Now()
 }
 
 // Dropped implements failover.Outlet.
@@ -178,7 +183,16 @@ func (o *outbox) forget() {
 	if o.paid > 0 {
 		o.account.Release(quota.Bytes, o.paid)
 	}
-	o.announced, o.paid = 0, 0
+	o.announced, o.paid, o.wanted = 0, 0, 0
+}
+
+// passed is forget after a response, unless that has only overtaken those for which the stream has paid ahead.
+func (o *outbox) passed() {
+	if o.announced < o.wanted && time.Since(o.wantedAt) < paidAheadFor {
+		o.announced = 0
+	} else {
+		o.forget()
+	}
 }
 
 // TryPass implements failover.Outlet.
@@ -186,7 +200,7 @@ func (o *outbox) TryPass(encoded []byte) bool {
 	if !o.isEmpty() || !o.call.TryWrite(encoded) {
 		return false
 	}
-	o.forget()
+	o.passed()
 	return true
 }
 
@@ -206,7 +220,7 @@ func (o *outbox) pass(node grpc.ClientStream, response proto.Message) error {
 		return err // the rest are at hand, and paid for
 	}
 	proto.Reset(response)
-	o.forget()
+	o.passed()
 	switch {
 	case err != nil || queued <= sureBytes:
 	case queued >= pauseBytes && o.account.HasRoom(quota.Bytes, o.memory.limit/2):
