@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
@@ -419,5 +420,31 @@ func TestALockReadsAgainOnlyIfJoiningWasSlow(t *testing.T) {
 	delay.Store(int64(50 * time.Millisecond))
 	if n := readsOfALock(); n != 2 {
 		t.Errorf("a slow lock made %d reads", n)
+	}
+}
+
+func TestALockThatHasWaitedForLongerThanItsIDIsRememberedKeepsItsPlace(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	request := func() *v3lockpb.LockRequest {
+		return &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(f.Grant(ctx, 7200)).ID)}
+	}
+	held, waiting := must(f.locks().Lock(ctx, request())), request()
+	first, hangUp := context.WithCancel(repeatOf(ctx, 1))
+	ended := f.contend(first, waiting)
+	hangUp()
+	<-ended
+	must(f.Put(repeatOf(ctx, 2), "other", ""))
+	f.node.Pass(time.Hour)
+	if _, err := f.resolve(ctx, 1); !errors.Is(err, requestid.ErrTooOld) {
+		t.Fatal("the id is still known:", err)
+	}
+	must(f.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))
+	won, err := f.locks().Lock(repeatOf(ctx, 1), waiting)
+	if err != nil {
+		t.Fatal("the repeat:", err)
+	}
+	must(f.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: won.Key}))
+	if err := failure(f.locks().Lock(repeatOf(ctx, 1), waiting)); !errors.Is(err, requestid.ErrTooOld) {
+		t.Error("a copy that comes after the place was given up:", err)
 	}
 }

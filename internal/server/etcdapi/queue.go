@@ -102,7 +102,9 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 // however late a copy comes. The place is never withdrawn, since another copy may have been told that it holds the lock.
 func (q lockQueue) acquireOnce(ctx context.Context, p waiter, join *pb.PutRequest) (waiter, *pb.ResponseHeader, error) {
 	put, err := kvService{Server: q.Server}.Put(ctx, join)
-	if err != nil {
+	if errors.Is(err, requestid.ErrTooOld) {
+		return q.awaitOwnPlace(ctx, p)
+	} else if err != nil {
 		return waiter{}, nil, err
 	}
 	p.created = createdAt(put)
@@ -110,6 +112,23 @@ func (q lockQueue) acquireOnce(ctx context.Context, p waiter, join *pb.PutReques
 	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
 		err = requestid.Applied(put.Header.Revision, err)
 	}
+	return p, header, err
+}
+
+// awaitOwnPlace is acquireOnce for a call that has waited for longer than its id is remembered. It takes no
+// place, and goes on with the one that its lease has, if that was put after the id was made.
+func (q lockQueue) awaitOwnPlace(ctx context.Context, p waiter) (waiter, *pb.ResponseHeader, error) {
+	state, err := q.current(ctx)
+	if err != nil {
+		return waiter{}, nil, err
+	}
+	id, _, _ := requestid.Attached(ctx)
+	own := state.Get(p.key)
+	if own == nil || own.ModRevision <= id.Since {
+		return waiter{}, nil, requestid.ErrTooOld
+	}
+	p.created = own.CreateRevision
+	header, err := q.awaitFirst(ctx, p, true)
 	return p, header, err
 }
 
