@@ -154,7 +154,8 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 	if r.Damage != nil {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
-		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() {
+		// A proxy's caller may be one that would hide that.
+		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() && (!w.stream.Resumable || w.stream.HidesReasons) {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}

@@ -88,7 +88,7 @@ func TestNpmIsToldThatDamageHasEndedItsOnlyWatch(t *testing.T) {
 }
 
 func TestNpmIsToldThatDamageHasEndedItsOnlyWatchThroughAProxyToo(t *testing.T) {
-	known.Bug(t, "F98", "DataLoss")
+	t.Parallel()
 	watchAloneOverDamage(t, true)
 }
 
