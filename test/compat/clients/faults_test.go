@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/compat/target"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // onBoth runs a test on an empty etcd, and on an empty Cairn.
@@ -28,25 +29,58 @@ func onBoth(t *testing.T, test func(t *testing.T, address string)) {
 	})
 }
 
-// These are the faults that docs/guide/compatibility.md puts down to the clients. If a
-// newer client is told something here, take its fault off that page.
-func TestPythonClientsAreToldTheSameByEtcdAndCairn(t *testing.T) {
+// pythonFaults has what the caller sees in each case of faults.py. docs/guide/compatibility.md puts them down to the
+// clients. If a newer client is told something on etcd, take its fault off that page.
+var pythonFaults = map[string]string{
+	"grpc_late_answer":          "an event of a", // though it watches b
+	"grpc_missing_right":        "nothing",
+	"gateway_compacted":         "nothing",
+	"gateway_missing_right":     "nothing",
+	"gateway_broken_connection": "nothing",
+	"gateway_another_history":   "nothing",
+}
+
+func seenByPython(t *testing.T, name, address string) string {
+	output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "faults.py", name, address).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return strings.TrimSpace(string(output))
+}
+
+func seenOnCairn(t *testing.T, name string) string {
+	return seenByPython(t, name, clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1}).Endpoints()[0])
+}
+
+func TestPythonClientsHaveTheirFaultsOnEtcdToo(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]string{
-		"grpc_late_answer":          "an event of a", // though it watches b
-		"grpc_missing_right":        "nothing",
-		"gateway_compacted":         "nothing",
-		"gateway_missing_right":     "nothing",
-		"gateway_broken_connection": "nothing",
-		"gateway_another_history":   "nothing",
-	} {
+	clustertest.SkipIfShort(t)
+	for name, want := range pythonFaults {
 		t.Run(name, func(t *testing.T) {
-			onBoth(t, func(t *testing.T, address string) {
-				output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "faults.py", name, address).CombinedOutput()
-				require.NoError(t, err, "%s", output)
-				require.Equal(t, want+"\n", string(output))
-			})
+			t.Parallel()
+			require.Equal(t, want, seenByPython(t, name, strings.TrimPrefix(target.StartEtcd(t, 1).Endpoints()[0], "http://")))
 		})
+	}
+}
+
+func TestPythonsGatewayClientIsToldThatItsWatchHasEnded(t *testing.T) {
+	known.Bug(t, "F91", "(?s)(its caller saw nothing.*){4}")
+	for name := range pythonFaults {
+		if strings.HasPrefix(name, "gateway_") && seenOnCairn(t, name) == "nothing" {
+			t.Errorf("%s: its caller saw nothing", name)
+		}
+	}
+}
+
+func TestPythonClientGivesAWatchNoEventOfAnother(t *testing.T) {
+	known.Bug(t, "F92", "the watch of b got an event of a")
+	if seenOnCairn(t, "grpc_late_answer") == "an event of a" {
+		t.Error("the watch of b got an event of a")
+	}
+}
+
+func TestPythonClientIsToldThatALaterWatchWasRefused(t *testing.T) {
+	known.Bug(t, "F100", "its caller saw nothing")
+	if seenOnCairn(t, "grpc_missing_right") == "nothing" {
+		t.Error("its caller saw nothing")
 	}
 }
 
@@ -59,10 +93,7 @@ func TestPythonClientsGetNoEventAfterANewPassword(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			address := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1}).Endpoints()[0]
-			output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "faults.py", name, address).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			require.Regexp(t, want, string(output))
+			require.Regexp(t, want, seenOnCairn(t, name))
 		})
 	}
 }
