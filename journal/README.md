@@ -662,3 +662,39 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [stores-L7](bug-stores-L7-close-left-connections.md) `embed`'s `Close` left goroutines and sockets
 - [moves-1](bug-moves-1-tools-take-a-clone-for-the-home.md) `backup`, `restore --time` and `undo --time` took an exact clone for the home
 - [moves-3](bug-moves-3-an-upgraded-backup-forgets-what-it-reported.md) After the first run on an older backup, `cairn verify` passed a lost chunk again
+- [callers-4](bug-callers-4-a-resumed-watch-goes-back.md) A watch from the present was given a write from before it (open in part)
+- [callers-5](bug-callers-5-time-to-live-says-0.md) `LeaseTimeToLive` said 0 of a live lease
+- [clients-E3](bug-clients-E3-watches-end-at-a-full-node.md) A node died, and watches behind a proxy ended though another node had room
+- [clients-E5](bug-clients-E5-json-callers-do-not-spread.md) A proxy put all its JSON callers on one node, and never moved a JSON watch (open in part)
+- [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) A watcher on HTTP/2 that stops reading for 45 s is cut off (open)
+- [clients-E7](bug-clients-E7-a-fragmented-watch-hangs.md) Through a proxy, a watch in fragments got no event and no error
+- [clients-E9](bug-clients-E9-a-long-campaign-with-an-id.md) A `Campaign` with a request id failed at a failover, if it had waited for eleven minutes
+- [core-2](bug-core-2-a-restore-ends-a-watch.md) After a new password, a node's catch-up ended that user's watches
+- [core-3](bug-core-3-a-read-only-node-denies.md) A read-only node denied a right, a user or a token that had been confirmed
+- [core-5](bug-core-5-the-64th-request-ends-a-watch.md) After a new password, the 64th request on a stream ended its watches
+- [known-F100](bug-known-F100-a-refusal-taken-for-success.md) python3-etcd3 takes a refused watch for a running one (open)
+- [known-F117](bug-known-F117-a-token-that-others-refuse.md) Other nodes refuse the tokens of a node that cannot write (open)
+- [known-F14](bug-known-F14-stranded-by-a-sync.md) etcd's Go client with `AutoSyncInterval` can be left with no address that works (open)
+- [known-F90](bug-known-F90-requests-waits-out-a-cut.md) A node that is cut off keeps the JSON watches of Python's `requests` (open)
+- [known-F91](bug-known-F91-a-client-that-reports-nothing.md) python3-etcd3gw falls silent when its watch is refused or ends (open)
+- [known-F92](bug-known-F92-an-answer-for-another-watch.md) python3-etcd3 can give one watch's events to another (open)
+- [known-F94](bug-known-F94-a-refusal-ends-npms-watches.md) With npm's etcd3, a new watch with a stale token ends the client's others (open)
+- [known-F98](bug-known-F98-npm-retries-over-damage.md) Through the proxy, npm's etcd3 retried without end if its only watch needed a damaged object
+- [known-N2](bug-known-N2-a-cluster-runs-past-its-block.md) A cluster that could not take another block ran on into the next
+- [known-N21](bug-known-N21-a-copy-of-the-pass.md) A copy of a node's pass let a stranger join during an outage
+- [known-N22](bug-known-N22-a-retired-key-was-still-needed.md) A retired key could still be needed, or still read data
+- [known-N24](bug-known-N24-what-a-stranger-learns.md) A caller without credentials learns two revisions
+- [known-N33](bug-known-N33-a-renewal-is-told-less.md) In a flood, a renewal was told 9 s of 10 (open)
+- [known-N40](bug-known-N40-a-slow-answer-has-too-long-a-ttl.md) A TTL is too long if its answer takes over 200 ms to reach the client (open)
+- [known-N41](bug-known-N41-checks-of-health-mislead.md) Checks of health mislead
+- [known-N42](bug-known-N42-stops-that-are-not-clean.md) Two stops are not clean, and a read-only node stays ready without its key
+- [known-N49](bug-known-N49-the-go-client-panics.md) etcd's Go client can panic with "send on closed channel" (open)
+- [known-N52](bug-known-N52-a-deleted-users-certificate.md) A deleted user's certificate can still use leases
+- [kubernetes-W1](bug-kubernetes-W1-a-rollout-in-an-outage.md) `helm upgrade` stopped a pod while none was ready
+- [moves-2](bug-moves-2-an-empty-prefix-is-no-proof.md) `cairn adopt` took an empty prefix for proof that there was no other home
+- [moves-5](bug-moves-5-a-move-splits-the-ledger.md) After a move, one family had two ledgers, which gave out the same block
+- [moves-6](bug-moves-6-a-live-replica.md) A node at a live replica of the store is let in, and takes over there
+- [moves-7, moves-4](bug-moves-7-a-node-waits-while-it-is-needed.md) A node waited at a new endpoint while a takeover or a recovery needed it
+- [moving-H1](bug-moving-H1-an-interrupted-copy.md) An interrupted live import could not be run again
+- [moving-H8](bug-moving-H8-a-change-of-key-missed-leftovers.md) After a change of key, the old one still read what an interrupted restore had left
+- [reports-U2](bug-reports-U2-the-image-could-not-restore.md) The image could not restore, undo or import
