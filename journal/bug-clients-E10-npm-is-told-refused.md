@@ -19,3 +19,6 @@ goes by. A write that timed out gets the code `DataLoss`, since the client repea
 **Still open: a repeat that gets a response.** The client also repeats when its connection breaks. Take two runs. In both, a create-if-missing is applied, its connection breaks, and the same bytes arrive on a new one.
 In the first they are that call's repeat, and "your compare failed" is false of the call. In the second they are another process's call, and it is the only true answer. The node sees the same in both, as etcd does.
 To answer "unknown" to both would leave that client no failed compare, and so no lock. `TestNpmIsNotToldThatItsCompareFailedAfterALostAnswer` is marked.
+
+**Left to try.** A second reader showed that this proves too much. "Unknown" is true in both runs, and could be kept for a failed compare whose bytes are those of a write that was applied moments before.
+That needs a digest of each such write on every node. The transaction of the client's lock is [still repeated](bug-answers-6-npm-holds-a-lock-for-good.md).

@@ -15,3 +15,6 @@ The bug never does that: it leaves a key that goes with its lease.
 **What avoids it.** A request id, or a new lease after an unknown outcome.
 
 **Test.** `TestAJSONLockWithoutAnIDThatWasHeldUpTakesNoSecondPlace` in internal/server/etcdapi is the second run, and is marked.
+
+**Left to try.** A second reader noted that a refusal is a true answer in both runs. A node could refuse a `Lock` without an id, from a caller that it cannot ping, if that lease has had a place in this queue before.
+It would have to remember that, and such callers would need a new lease or an id each time that they lock.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ const (
 	// sightingAgeMax is how long a revision that a response showed serves for new ids.
 	// The cluster remembers ids from that revision on, and only for so long.
 	sightingAgeMax = 10 * time.Second
+	// If tooOldMax new ids in a row are too old, the cluster has no room to remember the write, and another would not help.
+	tooOldMax = 5
 )
 
 // The methods of locks and elections. Their own packages would bring etcd's server into every client.
@@ -157,6 +160,7 @@ type write struct {
 	id      string
 	sender  sender // of an id that is not given
 	given   bool   // the id is the caller's own
+	tooOld  int    // how many of its ids were
 	inDoubt bool   // some copy may have been applied
 }
 
@@ -174,7 +178,8 @@ func (w *write) adoptID(ctx context.Context) error {
 		if _, err := requestid.ParseID(ids[0]); err != nil {
 			return requestid.Refused(codes.InvalidArgument, err)
 		}
-		w.id, w.given, w.inDoubt = ids[0], true, requestid.IsRepeat(metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey))
+		w.id, w.given = ids[0], true
+		w.inDoubt = requestid.IsRepeat(w.id, func(key string) []string { return metadata.ValueFromOutgoingContext(ctx, key) })
 	}
 	if answered, ok := ctx.Value(answeredKey{}).(*string); ok && *answered != "" {
 		w.id, w.inDoubt = *answered, true
@@ -194,7 +199,10 @@ func (w *write) tryNewID(ctx context.Context) bool {
 
 // labeled returns the context for w's next copy.
 func (w *write) labeled(ctx context.Context) context.Context {
-	id, isRepeat := w.label(), requestid.Mark(w.inDoubt)
+	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt)
+	if w.given && !w.inDoubt { // it has its caller's mark
+		return ctx
+	}
 	if !w.given && metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey) == nil {
 		return metadata.AppendToOutgoingContext(ctx, requestid.IDKey, id, requestid.RepeatKey, isRepeat)
 	}
@@ -261,8 +269,10 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 	switch {
 	case !w.inDoubt && !w.given && unusableID(err):
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
-		w.loop.stay()
-		return true
+		if w.loop.stay(); errors.Is(err, requestid.ErrTooOld) {
+			w.tooOld++
+		}
+		return w.tooOld < tooOldMax
 	case !w.inDoubt && w.sender.disproved(err): // or the guess may have been true of an earlier copy
 		w.loop.stay()
 		return true

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -37,21 +38,13 @@ func (id ID) IsZero() bool { return id == ID{Owner: id.Owner} }
 // The gRPC metadata of a write.
 const (
 	IDKey     = "cairn-request-id" // as FormatID writes it
-	RepeatKey = "cairn-repeat"     // Sole; anything else, or nothing, marks a repeat
+	RepeatKey = "cairn-repeat"     // see IsRepeat
 )
 
 // Sole marks a copy that speaks for its whole request. Its sender has no other in doubt, and ignores this one's answer once it has sent another.
 // If this one is answered and has changed nothing, it shows nobody a later answer under that id. So a node may refuse it
 // without asking the leader, and need not log it if it changes nothing. To be the first copy is not enough for that.
 const Sole = "sole"
-
-// Mark returns the value of RepeatKey for a copy.
-func Mark(repeat bool) string {
-	if repeat {
-		return "true"
-	}
-	return Sole
-}
 
 // Resolve takes an id in a google.protobuf.StringValue. It answers, in an
 // Int64Value, the revision at which the request committed, or 0 for never.
@@ -223,7 +216,10 @@ func ParseID(text string) (id ID, err error) {
 
 // Attach returns the context in which to send one copy of a request.
 func Attach(ctx context.Context, id ID, repeat bool) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, Mark(repeat))
+	if !repeat {
+		ctx = metadata.AppendToOutgoingContext(ctx, RepeatKey, Sole)
+	}
+	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id))
 }
 
 // Attached returns what the sender of an incoming request attached, if anything.
@@ -233,7 +229,7 @@ func Attached(ctx context.Context) (id ID, repeat bool, err error) {
 		return id, false, nil
 	}
 	id, err = ParseID(ids[0])
-	return id, IsRepeat(incoming.Values(ctx, RepeatKey)), err
+	return id, IsRepeat(ids[0], func(key string) []string { return incoming.Values(ctx, key) }), err
 }
 
 // MaySend reports whether the id of an incoming request, if it has one, names that user or nobody.
@@ -256,6 +252,15 @@ func Nameless(ctx context.Context) (nameless, private bool) {
 	return sender == "", sender == "" && marked
 }
 
-// IsRepeat reads the values of RepeatKey. Taking a sole copy for a repeat is
-// harmless, and the reverse is not.
-func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != Sole }
+// IsRepeat reports whether a copy under id may have company, given its metadata. Taking a sole copy for a repeat is safe, and the reverse is not.
+//
+// "false" says only that no copy came before. It stands for Sole under the ids that package client and the proxy make, which send it since
+// every release of a node knows it. Those ids are private, or name a user and come from etcd's Go client.
+func IsRepeat(id string, values func(key string) []string) bool {
+	marks := values(RepeatKey)
+	if len(marks) != 1 || marks[0] != "false" {
+		return len(marks) != 1 || marks[0] != Sole
+	}
+	_, user, hasSender := strings.Cut(id, "@")
+	return !hasSender || user != "" && len(values(rpctypes.MetadataClientAPIVersionKey)) == 0
+}

@@ -37,7 +37,7 @@ func (s *Server) screen(rpc *grpcserver.Call, head []byte, size int) error {
 		return nil
 	}
 	s.door.NoteRefusal()
-	return workarounds.ForWholeCall(rpc.Hurried(), refusalErrors[store.Overloaded])
+	return workarounds.ForWholeCall(rpc.Hurried(), nil, refusalErrors[store.Overloaded])
 }
 
 // IsPut reports whether a request that begins with head is a put, or a transaction that starts with one.

@@ -83,7 +83,7 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 	}
 	if !s.takeCheapWrite(rpc.Account(), &w.write.Proposal, units) {
 		if !w.write.Repeat {
-			rpc.Refuse(workarounds.ForWholeCall(ctx, refusalErrors[store.Overloaded]))
+			rpc.Refuse(workarounds.ForWholeCall(ctx, nil, refusalErrors[store.Overloaded]))
 		}
 		return nil
 	}

@@ -48,7 +48,7 @@ func speakingForWholeCalls(next grpc.UnaryServerInterceptor) grpc.UnaryServerInt
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := next(ctx, request, info, handler)
 		if err != nil && requestid.TakesID(info.FullMethod, request) {
-			err = workarounds.ForWholeCall(ctx, err)
+			err = workarounds.ForWholeCall(ctx, request, err)
 		}
 		return response, err
 	}

@@ -53,7 +53,7 @@ func (p *Proxy) screen(call *grpcserver.Call, head []byte, _ int) error {
 		return nil
 	}
 	p.door.NoteRefusal()
-	return workarounds.ForWholeCall(call.Hurried(), rpctypes.ErrGRPCRequestTooManyRequests)
+	return workarounds.ForWholeCall(call.Hurried(), nil, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 // enter counts a call that has passed the screen, if it is a put, and returns what to give to leave.

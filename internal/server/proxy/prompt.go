@@ -75,7 +75,7 @@ func (c *promptCall) Finish(ctx context.Context) (any, error) {
 			if c.ahead.Overloaded() {
 				m.door.leave(c.entered, true)
 				m.monitor.observeCall(m.path, c.began, rpctypes.ErrGRPCRequestTooManyRequests)
-				c.call.Refuse(workarounds.ForWholeCall(ctx, rpctypes.ErrGRPCRequestTooManyRequests))
+				c.call.Refuse(workarounds.ForWholeCall(ctx, nil, rpctypes.ErrGRPCRequestTooManyRequests))
 			}
 			return nil, grpcserver.ErrWouldWait
 		}

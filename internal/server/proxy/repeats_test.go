@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -196,4 +198,58 @@ func TestEveryCopyGetsTheAnswerOfAFirstThatChangedNothing(t *testing.T) {
 			t.Errorf("the copies got %v and %v", first, second)
 		}
 	})
+}
+
+func TestNpmIsInvitedToRepeatTheTransactionOfItsLock(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
+		return store.Result{}, store.ErrUnknown
+	}}, etcdapi.Options{})
+	lock := createKey()
+	lock.Success[0].GetRequestPut().Lease = 7
+	if _, err := pb.NewKVClient(connectAs(t, address, npmAgent)).Txn(t.Context(), lock); status.Code(err) != codes.Unavailable || saysNotApplied(err) {
+		t.Error(err)
+	}
+}
+
+// Each release must take the other's first copies for sole ones, or their failed compares would use up the ids that are remembered.
+func TestFirstCopiesAreMarkedAsEveryReleaseKnowsThem(t *testing.T) {
+	t.Parallel()
+	atNodeAndProxy(t, func(t *testing.T, node *apitest.Node, serve func(submitter) string) {
+		var repeat atomic.Bool
+		address := serve(func(ctx context.Context, p store.Proposal) (store.Result, error) {
+			if marks := incoming.Values(ctx, requestid.RepeatKey); !p.Repeat && !p.ID.IsZero() && !slices.Equal(marks, []string{"false"}) {
+				t.Errorf("a first copy has the mark %q", marks)
+			}
+			repeat.Store(p.Repeat)
+			return node.Submit(ctx, p)
+		})
+		bare, stock := connect(t, address), dial(t, clientv3.Config{}, address).ActiveConnection()
+		must(t, errorOf(pb.NewKVClient(bare).Put(t.Context(), &pb.PutRequest{Key: key})))
+		for i, c := range []struct {
+			conn   *grpc.ClientConn
+			suffix string
+			repeat bool
+		}{{bare, "@", false}, {stock, "@alice", false}, {bare, "@alice", true}, {stock, "", true}} {
+			must(t, errorOf(pb.NewKVClient(c.conn).Put(firstCopy(t.Context(), nthID(i+1)+c.suffix), &pb.PutRequest{Key: key})))
+			if repeat.Load() != c.repeat {
+				t.Errorf("case %d is taken for a repeat: %v", i, repeat.Load())
+			}
+		}
+	})
+}
+
+func TestAProxyGivesUpOnAWriteWhoseEveryNewIDIsTooOld(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	var copies atomic.Int32
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
+		copies.Add(1)
+		return store.Result{Revision: 1, Refusal: store.TooOld}, nil
+	}}, etcdapi.Options{})
+	_, err := pb.NewKVClient(connect(t, start(t, proxy.Config{Endpoints: []string{address}}))).Put(t.Context(), &pb.PutRequest{Key: key})
+	if !errors.Is(err, requestid.ErrTooOld) || copies.Load() > 10 {
+		t.Errorf("after %d copies: %v", copies.Load(), err)
+	}
 }

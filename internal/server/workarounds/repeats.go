@@ -19,8 +19,8 @@ import (
 //
 // Some libraries repeat a write without an id by themselves, and show their caller only the last error. A repeat has the same
 // bytes as a first attempt, so no error for them may say that the write was not applied. etcd's Go client
-// repeats grants and revocations, and npm's etcd3 repeats everything.
-func ForWholeCall(ctx context.Context, err error) error {
+// repeats grants and revocations, and npm's etcd3 repeats everything. The request may be nil if err is a refusal.
+func ForWholeCall(ctx context.Context, request any, err error) error {
 	if len(incoming.Values(ctx, requestid.IDKey)) > 0 {
 		return err
 	}
@@ -37,7 +37,7 @@ func ForWholeCall(ctx context.Context, err error) error {
 		return requestid.InDoubt(why.Code(), err)
 	case For(call.UserAgent()).library != npmEtcd3 || isMalformed(err):
 		return err
-	case errors.Is(err, rpctypes.ErrGRPCTimeout):
+	case errors.Is(err, rpctypes.ErrGRPCTimeout) && !takesLock(request):
 		// This attempt may be applied. A repeat would be too, or would be told that its compare has failed.
 		// The client repeats on every other code that does not stand for a refusal or for success.
 		return requestid.InDoubt(codes.DataLoss, err)
@@ -49,4 +49,15 @@ func ForWholeCall(ctx context.Context, err error) error {
 func isMalformed(err error) bool {
 	why := status.Convert(err)
 	return why.Code() == codes.InvalidArgument && strings.HasPrefix(why.Message(), "etcdserver: ") && !errors.Is(err, rpctypes.ErrGRPCKeyNotFound)
+}
+
+// takesLock reports whether a request is that of the lock in npm's etcd3, which must be repeated. The client gives up
+// the lock's lease if it is told that the compare has failed. After an error it renews the lease, and so holds the lock for good.
+func takesLock(request any) bool {
+	txn, _ := request.(*pb.TxnRequest)
+	if len(txn.GetCompare()) != 1 || len(txn.Success) != 1 || len(txn.Failure) != 0 {
+		return false
+	}
+	put := txn.Success[0].GetRequestPut()
+	return txn.Compare[0].Target == pb.Compare_CREATE && put.GetLease() != 0 && len(put.Value) == 0
 }
