@@ -156,3 +156,18 @@ func (a *Archive) adoptPart(ctx context.Context, p part, ours []byte) (partLayou
 	}
 	return l, nil
 }
+
+// adoptSections fails unless the object that the bucket already has holds those sections.
+func (a *Archive) adoptSections(ctx context.Context, name string, ours ...[]byte) error {
+	theirs, err := a.fetch(ctx, draftObject(name), 0, 0)
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(theirs, ours, func(s section, want []byte) bool {
+		got, err := s.unpack(nil)
+		return err == nil && bytes.Equal(got, want)
+	}) {
+		return a.damaged(name, errors.New("it does not describe its snapshot's parts"))
+	}
+	return nil
+}

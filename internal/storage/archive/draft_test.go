@@ -268,3 +268,26 @@ func TestADraftIsSoundHoweverItsLeadersDie(t *testing.T) {
 		l.WantSound()
 	})
 }
+
+func TestADraftIsNotFinishedWithADamagedMetaThatADeadLeaderHasLeft(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		rehearsal, d := halfDraft(t)
+		rehearsal.Run(10, 0)
+		meta := objname.Meta(d.Snapshot())
+
+		l, _ := halfDraft(t)
+		if l.Replace(meta, rehearsal.Contents(meta)); damaged {
+			l.FlipByte(meta, 7)
+		}
+		l.Keeper.Close()
+		l.TakeOver()
+		for step := 0; step < 100 && len(l.Latest.Snapshots) == 0; step++ {
+			l.Now = l.Now.Add(time.Second)
+			_ = l.Keeper.Step(l.Ctx) // the step that meets the damage fails
+		}
+		if len(l.Latest.Snapshots) == 0 || (objname.Snapshot(l.Latest.Snapshots[0]) == d.Name) == damaged {
+			t.Fatalf("damaged: %t, and the snapshots are %v", damaged, l.Latest.Snapshots)
+		}
+		l.WantSound()
+	}
+}

@@ -173,7 +173,7 @@ func (w *snapshotWriter) putSections(ctx context.Context, name string, first, se
 	if err := w.archive.Retry(ctx, func() error { return w.put(ctx, name, object) }); !errors.Is(err, bucket.ErrConditionFailed) {
 		return err
 	}
-	return nil
+	return w.archive.adoptSections(ctx, name, first, second)
 }
 
 func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) error {
