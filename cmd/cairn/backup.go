@@ -39,6 +39,9 @@ func backupCommand() *cobra.Command {
 	retention := cmd.Flags().Duration("keep", defaultBackupRetention, "how far back the backup can restore; 0 deletes nothing, and needs no right to")
 	// This gains the metric of the lag. It is off because no port is safe to assume. Give it with --follow. See journal/720-a-second-copy.md.
 	listen := cmd.Flags().String("http-listen", "", "address for /metrics")
+	// This lets a job run less often than the source drops its history. It is off because --keep then promises moments that
+	// are not there. Give it if the moments near each run are enough. See journal/bug-a-daily-backup-has-gaps.md.
+	allowGaps := cmd.Flags().Bool("allow-gaps", false, "let a single run succeed though the source has dropped revisions since the last, which can then never be restored")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		if *retention < 0 {
@@ -71,11 +74,14 @@ func backupCommand() *cobra.Command {
 			return nil
 		}
 		if err := copier.Once(ctx); err != nil {
-			return err
+			return errors.Join(err, copier.NewGap())
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup reaches revision %d\n", copier.Revision())
 		if err := copier.Expire(ctx, *retention); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. If the destination forbids deleting, give --keep 0.\n", err)
+		}
+		if gap := copier.NewGap(); gap != nil && !*allowGaps {
+			return fmt.Errorf("%w. Use --follow, run more often than the source's --retention and --restore-period drop history, or give --allow-gaps", gap)
 		}
 		return nil
 	}

@@ -46,6 +46,7 @@ type Copier struct {
 	// revision is the last that has been claimed. The backup has every write that was confirmed by the time current.
 	revision int64
 	current  time.Time
+	gap      error // one that this process has had to leave, until it is reported
 }
 
 type damage struct {

@@ -38,15 +38,23 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 			return false, err
 		}
 	}
-	if claimed && !joined {
-		c.backup.opts.Logger.Info("the backup has a gap, since the source no longer had all that followed", "after_revision", last.revision)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if claimed && !joined && news {
+		c.gap = fmt.Errorf("the backup has a gap after revision %d, since the source no longer had all that followed", last.revision)
+	}
 	if c.revision = h.Tip.Revision; news {
 		c.catalog.claims = append(c.catalog.claims, next)
 	}
 	return true, nil
+}
+
+// NewGap returns an error if c has had to pass over revisions since the last call. No later run can copy those.
+func (c *Copier) NewGap() (gap error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	gap, c.gap = c.gap, nil
+	return gap
 }
 
 // claimInherited claims each stretch that a copier which noted nothing has left, since that one may have reported any of it.

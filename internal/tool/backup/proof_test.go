@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -313,5 +314,28 @@ func TestARestoreOfAnEarlyMomentStartsBeyondAllThatTheBackupHas(t *testing.T) {
 	data, _, err := s.Bucket().Get(t.Context(), objname.Ledger)
 	if next := must(head.DecodeLedger(data)).Next; err != nil || next < w.state().Revision() {
 		t.Errorf("it may use revisions from %d on: %v", next, err)
+	}
+}
+
+func TestAGapIsReportedOnceByTheRunThatLeavesIt(t *testing.T) {
+	for _, following := range []bool{false, true} {
+		w := newWorld(t)
+		run := func() error {
+			c := must(w.newCopier(w.target))
+			if !following {
+				must(0, c.Once(w.Context()))
+				return c.NewGap()
+			}
+			first := c.poll(w.Context())
+			must(c.copySnapshot(w.Context()))
+			return errors.Join(first, c.poll(w.Context()))
+		}
+		for i, step := range []func(){w.dropHistory, func() { w.write(2) }, w.dropHistory, func() {}, func() { w.write(2) }} {
+			step()
+			if err := run(); strings.Contains(fmt.Sprint(err), "has a gap") != (i == 2) {
+				t.Errorf("following: %t, run %d ended with %v", following, i, err)
+			}
+		}
+		w.wantRestore(archive.RestorePoint{}, w.state().Revision())
 	}
 }

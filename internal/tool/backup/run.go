@@ -110,7 +110,7 @@ func (c *Copier) poll(ctx context.Context) error {
 	if reached {
 		err = c.noteTime(ctx, h, asked)
 	}
-	return errors.Join(obstacle, err)
+	return errors.Join(obstacle, err, c.NewGap())
 }
 
 func (c *Copier) repeat(ctx context.Context, job string, interval time.Duration, step func() error) {
