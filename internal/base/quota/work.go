@@ -16,13 +16,14 @@ type Work int
 
 // The kinds of work. The last two count operations, and the others count tasks.
 const (
-	Handshaking Work = iota // one step of TLS
-	Hashing                 // a password
-	Decoding                // a large request
-	Reading                 // many keys
-	ReadingPast             // many keys at an old revision, which may have to wait for the bucket
-	Writing                 // on their way through the leader
-	Renewing                // key leases, which must not expire because writes are held up
+	Handshaking   Work = iota // one step of TLS
+	Hashing                   // a password
+	Decoding                  // a large request
+	Reading                   // many keys
+	ReadingRecent             // many keys at an old revision that the node has itself
+	ReadingPast               // many keys at an old revision, which may have to wait for the bucket
+	Writing                   // on their way through the leader
+	Renewing                  // key leases, which must not expire because writes are held up
 	works
 )
 
@@ -46,7 +47,7 @@ func newQueue(size int64) queue {
 func newQueues() queues {
 	cores := int64(runtime.GOMAXPROCS(0))
 	return queues{
-		Handshaking: newQueue(2 * cores), ReadingPast: newQueue(2 * cores),
+		Handshaking: newQueue(2 * cores), ReadingRecent: newQueue(2 * cores), ReadingPast: newQueue(2 * cores),
 		Hashing: newQueue(cores / 2), Decoding: newQueue(cores / 2), Reading: newQueue(cores / 2),
 		Writing: newQueue(operationsMax), Renewing: newQueue(operationsMax),
 	}

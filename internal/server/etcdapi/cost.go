@@ -50,11 +50,11 @@ type cost struct {
 	state    *store.State
 	valueMax int // the largest value that a client can put
 
-	ops, bytes int  // that the leader handles
-	kept       int  // bytes that it may have to copy for ignore_value
-	compared   int  // keys that compares pass over
-	read       int  // keys that reads do
-	readsPast  bool // a read names its revision
+	ops, bytes int   // that the leader handles
+	kept       int   // bytes that it may have to copy for ignore_value
+	compared   int   // keys that compares pass over
+	read       int   // keys that reads do
+	oldest     int64 // that a read names as its revision, or 0
 	// rangesPast says that such a read has a range. All that has changed in that since is
 	// worked out, however few keys it asks for, or has now.
 	rangesPast bool
@@ -92,7 +92,9 @@ func (c *cost) addTxn(r *pb.TxnRequest) {
 }
 
 func (c *cost) addRange(r *pb.RangeRequest) {
-	c.readsPast = c.readsPast || r.Revision > 0
+	if r.Revision > 0 && (c.oldest == 0 || r.Revision < c.oldest) {
+		c.oldest = r.Revision
+	}
 	c.rangesPast = c.rangesPast || r.Revision > 0 && len(r.RangeEnd) > 0
 	switch {
 	case r.CountOnly:
@@ -241,11 +243,13 @@ func inMemory(view store.View) bool {
 }
 
 // readInTurn runs read, after any wait that c calls for.
-func readInTurn(ctx context.Context, c cost, read func() error) error {
+func (s *Server) readInTurn(ctx context.Context, c cost, read func() error) error {
 	switch {
 	case c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit <= cheapMax && !c.rangesPast:
 		return read()
-	case c.readsPast || c.rangesPast:
+	case c.oldest > 0 && s.history.IsLocal(c.oldest):
+		return frontend.AccountOf(ctx).Do(ctx, quota.ReadingRecent, 1, read)
+	case c.oldest > 0:
 		return frontend.AccountOf(ctx).Do(ctx, quota.ReadingPast, 1, read)
 	}
 	return frontend.AccountOf(ctx).Do(ctx, quota.Reading, 1, read)

@@ -64,6 +64,9 @@ func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool,
 	if err != nil {
 		return nil, readError(err)
 	}
+	if listed, ok := view.(*store.State); ok && response.More && store.InKeyOrder(r) {
+		s.history.KeepForNextPage(listed, r.Revision <= 0)
+	}
 	response.Header = s.header(revision)
 	return response, nil
 }
@@ -170,7 +173,7 @@ func (s *Server) streamRange(ctx context.Context, hold *history.Hold, r *pb.Rang
 			if err != nil {
 				return err
 			}
-			return readInTurn(ctx, cost{rangesPast: !inMemory(view)}, func() (err error) {
+			return s.readInTurn(ctx, cost{oldest: view.Revision(), rangesPast: !inMemory(view)}, func() (err error) {
 				part, err = f(view, load, scale)
 				return err
 			})
@@ -349,7 +352,7 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 		return nil, err
 	}
 	work := s.costOf(state, r)
-	work.read, work.readsPast, work.rangesPast = 0, false, false // deciding only compares
+	work.read, work.oldest, work.rangesPast = 0, 0, false // deciding only compares
 	var v store.Result
 	err = s.build(ctx, work, func(load store.Loader, _ store.ResponseBudget) (err error) {
 		v, _, err = state.DecideLoading(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp(), load)

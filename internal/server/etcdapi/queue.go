@@ -278,7 +278,7 @@ func (q lockQueue) first(ctx context.Context, state *store.State) (*entry.KeyVal
 
 func (q lockQueue) best(ctx context.Context, state *store.State, beats func(kv, best *entry.KeyValue) bool) (best *entry.KeyValue, err error) {
 	keys, _ := state.Count(q.keys) // a State never fails
-	err = readInTurn(ctx, cost{read: keys}, func() error {
+	err = q.readInTurn(ctx, cost{read: keys}, func() error {
 		return state.Ascend(q.keys, func(kv *entry.KeyValue) bool {
 			if beats(kv, best) {
 				best = kv

@@ -45,7 +45,7 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 	}
 	for {
 		sc.weight = 0
-		err := readInTurn(ctx, work, func() error { return f(load, sc) })
+		err := s.readInTurn(ctx, work, func() error { return f(load, sc) })
 		switch {
 		case err == nil && sc.room.Bytes() > 0:
 			sc.room.Resize(sc.weight)

@@ -57,7 +57,7 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 		return state, nil
 	}
 	now, published := h.Current(), h.published
-	p := h.kept.use(revision)
+	p := h.useView(revision)
 	undo, after := h.recent.since(revision + 1)
 	h.mu.Unlock()
 
@@ -448,10 +448,11 @@ func (b *batch) fetch() error {
 	_, inMemory := h.bounds()
 	if blocks, _ := slices.BinarySearch(revisions, inMemory); blocks > 0 {
 		bytes := min(int64(blocks)*blockReadBytes, readerBytesMax)
-		if err := h.pastReaders.Acquire(b.view.ctx, bytes); err != nil {
+		done, err := h.awaitTurn(b.view.ctx, h.pastReaders, bytes, revisions[0])
+		if err != nil {
 			return err
 		}
-		defer h.pastReaders.Release(bytes)
+		defer done()
 	}
 	b.prefetch()
 	err := h.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {

@@ -101,10 +101,12 @@ func (h *History) LoadInto(ctx context.Context, kvs []*entry.KeyValue, buffer []
 	h.valuesFromBucket.Add(int64(len(wanted)))
 	// Each reader of the bucket has buffers of its own, so readers take turns.
 	bytes := min(int64(len(wanted))*valueReadBytes, h.options.loadBytesMax())
-	if err := h.loaders.Acquire(ctx, bytes); err != nil {
+	oldest := slices.MinFunc(wanted, func(a, b *entry.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+	done, err := h.awaitTurn(ctx, h.loaders, bytes, oldest.ModRevision)
+	if err != nil {
 		return err
 	}
-	defer h.loaders.Release(bytes)
+	defer done()
 	return h.readValues(ctx, wanted, func(j int, value []byte) {
 		kvs[missing[j]] = wanted[j].WithValue(slices.Clone(value))
 	})

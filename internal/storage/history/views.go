@@ -32,6 +32,7 @@ type tenure struct {
 	// History's lock guards these.
 	used  time.Time
 	paged bool // it has been read more than once
+	first bool // it has given a first page, and nothing since
 }
 
 func newTenure(base *store.State, published int64) tenure {
@@ -39,7 +40,7 @@ func newTenure(base *store.State, published int64) tenure {
 	return tenure{base: base, published: published, began: now, used: now}
 }
 
-func (t *tenure) use() { t.used, t.paged = time.Now(), true }
+func (t *tenure) use() { t.used, t.paged, t.first = time.Now(), true, false }
 
 // keptAlive estimates the memory that t costs, by History's published. However much is written, that is no more than its own keys.
 func (t *tenure) keptAlive(published int64) int64 {
@@ -68,9 +69,38 @@ func (k *keptViews) add(p *past) {
 	*k = append(*k, p)
 }
 
+// KeepForNextPage keeps a state for the list that has just had a page of it, and has more to come.
+func (h *History) KeepForNextPage(state *store.State, first bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	revision := state.Revision()
+	if revision+1 < h.recent.from || state.UndoneBytes() > 0 || !first && h.useView(revision) != nil {
+		return
+	}
+	if p := h.begun.use(revision); p != nil {
+		p.paged, p.first = false, true
+	} else if h.kept.use(revision) == nil {
+		p = &past{revision: revision, tenure: newTenure(state, h.published)}
+		p.first = true
+		h.begun.add(p)
+	}
+}
+
+// useView returns the kept past at revision, or nil. The caller holds mu.
+func (h *History) useView(revision int64) *past {
+	p := h.kept.use(revision)
+	if p == nil {
+		if p = h.begun.use(revision); p != nil {
+			h.begun = slices.DeleteFunc(h.begun, func(other *past) bool { return other == p })
+			h.kept.add(p)
+		}
+	}
+	return p
+}
+
 // tenures returns those of the kept views and of the holds. The caller holds mu.
 func (h *History) tenures() (all []*tenure) {
-	for _, p := range h.kept {
+	for _, p := range slices.Concat(h.kept, h.begun) {
 		all = append(all, &p.tenure)
 	}
 	for hold := range h.holds {
@@ -79,9 +109,15 @@ func (h *History) tenures() (all []*tenure) {
 	return all
 }
 
-// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose.
+// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose. First pages come last.
 func rank(all []*tenure, now time.Time) []*tenure {
 	slices.SortFunc(all, func(a, b *tenure) int {
+		switch {
+		case a.first && !b.first:
+			return 1
+		case b.first && !a.first:
+			return -1
+		}
 		return cmp.Or(cmp.Compare(now.Sub(a.used)/idleStep, now.Sub(b.used)/idleStep), a.began.Compare(b.began))
 	})
 	return all
@@ -96,7 +132,7 @@ func (h *History) unaffordable(now time.Time) map[*tenure]bool {
 	ended, charged := map[*tenure]bool{}, map[*store.State]bool{}
 	for _, t := range rank(costly, now) {
 		switch bytes := t.keptAlive(h.published); {
-		case !t.paged || now.Sub(t.used) > keptViewIdle || !charged[t.base] && bytes > room:
+		case !t.paged && !t.first || now.Sub(t.used) > keptViewIdle || !charged[t.base] && bytes > room:
 			ended[t] = true
 		case !charged[t.base]:
 			charged[t.base], room = true, room-bytes
@@ -109,7 +145,8 @@ func (h *History) expireViews(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	ended := h.unaffordable(now)
-	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return ended[&p.tenure] || now.Sub(p.used) > keptViewIdle })
+	over := func(p *past) bool { return ended[&p.tenure] || now.Sub(p.used) > keptViewIdle }
+	h.kept, h.begun = slices.DeleteFunc(h.kept, over), slices.DeleteFunc(h.begun, over)
 	for hold := range h.holds {
 		// Each past has its difference, so holds may not keep alive those that others have displaced.
 		v, isPast := hold.view.(pastView)

@@ -113,3 +113,16 @@ func TestAListLosesACostlyViewIfItIsIdleOrTheKeysNeedTheRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstPagesDoNotDisplaceAListThatIsUnderWay(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: smallRecentBytes, KeysBytes: 16 << 20, Values: values.Options{MemoryBytes: 64 << 20}})
+	fillLarge(n, listedKeys, 1)
+	page := listers["in pages"](t, n)
+	revision := beginList(t, n, page)
+	for range 100 {
+		n.Put("other", "")
+		n.History.KeepForNextPage(n.History.Current(), true)
+	}
+	fillLarge(n, listedKeys, 1)
+	readPage(t, n, page, 500, revision)
+}
