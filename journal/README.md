@@ -698,3 +698,11 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [moving-H1](bug-moving-H1-an-interrupted-copy.md) An interrupted live import could not be run again
 - [moving-H8](bug-moving-H8-a-change-of-key-missed-leftovers.md) After a change of key, the old one still read what an interrupted restore had left
 - [reports-U2](bug-reports-U2-the-image-could-not-restore.md) The image could not restore, undo or import
+- [bug](bug-a-daily-backup-has-gaps.md) A daily backup had gaps, and succeeded
+- [bug](bug-a-draft-took-an-object-unread.md) A draft took an object that it had not read
+- [answers-3](bug-answers-3-mixed-builds-run-out-of-ids.md) Beside a proxy of another build, writes that change nothing hung
+- [answers-6](bug-answers-6-npm-holds-a-lock-for-good.md) After one timed-out write, npm's `lock.acquire()` held the lock for good
+- [known-N45](bug-known-N45-no-verdict-counted-as-a-pass.md) A check with no verdict counted as passed
+- [known-N50](bug-known-N50-a-rule-forbade-a-promised-limit.md) The rule `served` forbade what promise 9 allows
+- [store-D6](bug-store-D6-a-first-page-kept-no-view.md) A list's first page kept no view
+- [store-D7](bug-store-D7-reads-wait-behind-the-bucket.md) In an outage, reads that need no bucket waited behind those that do
