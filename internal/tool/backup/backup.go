@@ -75,10 +75,8 @@ func Open(ctx context.Context, b bucket.Bucket, o archive.Options) (*Backup, err
 // openFor returns the backup of h's cluster in b, which it begins if b is empty.
 func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.Head) (*Backup, error) {
 	err := bootstrap.CheckNoCluster(ctx, archive.New(b, o))
-	for _, name := range []string{spareMarkerName, markerName} {
-		if err == nil {
-			err = newBackup(b, o).put(ctx, name, head.EncodeForBackup(head.Backup{Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Encrypted: len(h.Encryption) > 0}))
-		}
+	if err == nil {
+		err = newBackup(b, o).putMarkers(ctx, head.Backup{Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Encrypted: len(h.Encryption) > 0})
 	}
 	if err != nil && !errors.Is(err, head.ErrBackup) {
 		return nil, err
@@ -88,6 +86,15 @@ func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.He
 		return nil, fmt.Errorf("it holds a backup of cluster %x, not of %x: give each cluster a prefix of its own", backup.Cluster, h.Cluster)
 	}
 	return backup, err
+}
+
+func (b *Backup) putMarkers(ctx context.Context, marker head.Backup) error {
+	for _, name := range []string{spareMarkerName, markerName} {
+		if err := b.put(ctx, name, head.EncodeForBackup(marker)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Backup) get(ctx context.Context, name string) (data []byte, err error) {

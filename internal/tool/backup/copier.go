@@ -98,7 +98,9 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 			return err
 		}
 		if end.Index > 0 {
+			c.mu.Lock()
 			c.revision, c.current = end.Revision, time.UnixMilli(min(wall, c.now().UnixMilli()))
+			c.mu.Unlock()
 		}
 	}
 	highest := c.catalog.highest()
@@ -106,6 +108,17 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 		return fmt.Errorf("its last chunk, which ends with entry %d, is damaged: delete that object, or begin another backup in a new prefix", highest)
 	}
 	return err
+}
+
+// beginAgain forgets all that c knows of the backup, and takes it up as a new process would. No job may be running.
+func (c *Copier) beginAgain(ctx context.Context) error {
+	c.mu.Lock()
+	c.head, c.revision, c.current, c.vouched = head.Head{}, 0, time.Time{}, 0
+	c.mu.Unlock()
+	if err := c.backup.putMarkers(ctx, c.backup.Backup); err != nil {
+		return err
+	}
+	return c.resume(ctx)
 }
 
 // Revision returns the last that the backup can restore, or 0.

@@ -118,6 +118,10 @@ func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
 	if err != nil {
 		return c, err
 	}
+	// The empty state needs no object, so it is a base still if the first chunk is lost.
+	if c.expired == 0 && len(c.claims) > 0 && c.claims[0].from == 0 {
+		c.addBase(origin)
+	}
 	listed, err := b.data.ListSnapshots(ctx, b.Cluster)
 	present := map[string]bool{}
 	for _, l := range listed {

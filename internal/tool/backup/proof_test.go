@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -338,4 +339,43 @@ func TestAGapIsReportedOnceByTheRunThatLeavesIt(t *testing.T) {
 		}
 		w.wantRestore(archive.RestorePoint{}, w.state().Revision())
 	}
+}
+
+func TestALostFirstChunkIsCopiedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.write(2)
+	w.backUp()
+	w.write(2)
+	w.snapshot()
+	w.backUp()
+	w.remove(w.target, w.names(dataPrefix + objname.ChunksPrefix)[0])
+	w.backUp()
+	if err := w.verify(w.target); err != nil {
+		t.Error(err)
+	}
+	w.wantRevisions(1, w.state().Revision(), true)
+}
+
+func TestAFollowingCopierBeginsAgainInADestinationThatWasEmptied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.head.Keep = head.Keep{Decided: true, Periods: head.Periods{Retention: 24 * time.Hour}}
+		w.dropHistory()
+		c := must(w.newCopier(w.target))
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Follow(ctx, 0)
+		time.Sleep(5500 * time.Millisecond)
+		synctest.Wait()
+		failures := c.failures.Load()
+		w.remove(w.target, w.names("")...)
+		time.Sleep(5 * time.Second)
+		if synctest.Wait(); c.failures.Load() == failures || c.Revision() != w.state().Revision() {
+			t.Errorf("it has counted %d more failures, and reports revision %d", c.failures.Load()-failures, c.Revision())
+		}
+		w.wantRestore(archive.RestorePoint{}, w.state().Revision())
+		if keep, _, err := c.backup.keep(ctx); keep != w.head.Keep {
+			t.Errorf("it has noted the periods %v: %v", keep, err)
+		}
+	})
 }

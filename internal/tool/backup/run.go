@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
@@ -77,9 +78,38 @@ func canBeGotAround(err error) bool {
 // Follow keeps the backup up to date until ctx ends. It logs and counts each failure, and tries again.
 // Nothing expires but when a new snapshot has come, so a backup whose source is gone stays as it is.
 func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
+	for ctx.Err() == nil {
+		c.followWhileMarked(ctx, retention)
+		trying, done := context.WithCancel(ctx)
+		c.repeat(trying, "beginning the backup again", pollInterval, func() error {
+			err := c.beginAgain(ctx)
+			if err == nil {
+				done()
+			}
+			return err
+		})
+		done()
+	}
+}
+
+// followWhileMarked returns once the backup has lost its marker, without which nothing can be restored. All else may have gone with it.
+func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	var jobs sync.WaitGroup
 	jobs.Go(func() {
-		c.repeat(ctx, "copying new writes", pollInterval, func() error { return c.poll(ctx) })
+		c.repeat(ctx, "copying new writes", pollInterval, func() error {
+			_, err := c.backup.get(ctx, markerName)
+			if errors.Is(err, bucket.ErrNotFound) {
+				c.failures.Add(1)
+				c.backup.opts.Logger.Error("the backup has lost its object " + markerName + ". What the source still has is copied again: run `cairn verify` to see what is left")
+				stop()
+			}
+			if err != nil {
+				return fmt.Errorf("the backup's object %s: %w", markerName, err)
+			}
+			return c.poll(ctx)
+		})
 	})
 	jobs.Go(func() {
 		surveyed := time.Now()
