@@ -30,6 +30,9 @@ type Quota struct {
 	// MemoryBytes bounds what is kept in memory: the keys, the small values, and the
 	// structures for each key and key lease.
 	MemoryBytes int64
+	// DiskFull says that the history has no more room. The store is then full whatever its size, and
+	// refuses every write that has a value, since even one that replaces a larger one adds to the history.
+	DiskFull bool
 }
 
 // A usage is the amounts that a Quota bounds.
@@ -70,7 +73,11 @@ func share(used, bound int64) float64 {
 // Used returns the share of q that s takes. From 1 on, s is full.
 func (q Quota) Used(s *State) float64 {
 	u := s.usage()
-	return max(share(u.bytes, q.Bytes), share(u.memory, q.MemoryBytes))
+	used := max(share(u.bytes, q.Bytes), share(u.memory, q.MemoryBytes))
+	if q.DiskFull {
+		return max(used, 1)
+	}
+	return used
 }
 
 // Full reports whether s has reached q.
@@ -88,6 +95,9 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 			written.bytes += keyValueBytes(&changes[i])
 			written.memory += memoryBytes(&changes[i])
 		}
+	}
+	if q.DiskFull {
+		return written == usage{}
 	}
 	// What is written is at least the growth, and takes no lookup.
 	return q.hasRoom(s.usage(), written) || q.hasRoom(s.usage(), s.growth(changes))
