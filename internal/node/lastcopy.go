@@ -11,6 +11,8 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
@@ -130,13 +132,15 @@ func (m *member) bucketWasEmptied(ctx context.Context) bool {
 	return m.archive.Misses(ctx, m.Status().Head)
 }
 
-// saveLastCopy writes the state to the data directory, and adds to doubt where it is. A leader then
+// saveLastCopy writes all that this node has to the data directory, and adds to doubt where it is. A leader then
 // stays for as long as its snapshot gets further, since a large one takes longer than repairTimeout.
 func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
-	if m.history.Current() == nil {
+	// The leader may have confirmed entries that this node has yet to show.
+	state, unshown := m.wholeLog(func() bool { return true })
+	if state == nil {
 		return doubt
 	}
-	path, err := m.writeLastCopy(ctx)
+	path, err := m.writeLastCopy(ctx, state, unshown)
 	if err != nil {
 		doubt = fmt.Errorf("%w. It could not save its keys to the disk: %w", doubt, err)
 	} else {
@@ -148,10 +152,10 @@ func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
 	return doubt
 }
 
-// writeLastCopy saves the present state as one of etcd's snapshot files.
-func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
-	state := m.history.Current()
-	defer m.history.Pin(state)(state.Keys())
+// writeLastCopy saves a state as one of etcd's snapshot files.
+func (m *member) writeLastCopy(ctx context.Context, state *store.State, unshown []entry.Record) (path string, err error) {
+	shown := m.history.Current()
+	defer m.history.Pin(shown)(shown.Keys())
 	path = filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d.db", state.Revision()))
 	file, err := os.OpenFile(filepath.Join(m.DataDir, "last-copy.part"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -163,7 +167,7 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 		return "", errors.Join(err, file.Close())
 	}
 	// The file is for `cairn import`, which jumps by itself, so a bucket in trouble is not asked for revisions.
-	err = etcdsnap.Write(ctx, state, func() int64 { return state.Revision() + entry.JumpMin }, m.history.Loader(ctx), func(piece []byte, _ int64) error {
+	err = etcdsnap.Write(ctx, state, func() int64 { return state.Revision() + entry.JumpMin }, etcdapi.LoaderWith(unshown, m.history.Loader(ctx)), func(piece []byte, _ int64) error {
 		_, err := out.Write(piece)
 		return err
 	})

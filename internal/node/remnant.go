@@ -35,11 +35,23 @@ type poll struct {
 
 // Remnant implements etcdapi.Halter.
 func (m *member) Remnant() (*store.State, []entry.Record) {
+	if m.view.Load().status.HeadLost == nil {
+		return nil, nil
+	}
+	return m.wholeLog(func() bool { return m.replica.Halted() != nil })
+}
+
+// wholeLog returns the state at the end of the log, and the records that this node has not shown.
+// The state is nil if it has restored nothing, or unless wanted, which is called in a step.
+func (m *member) wholeLog(wanted func() bool) (*store.State, []entry.Record) {
 	var (
 		state   *store.State
 		unshown []entry.Record
 	)
 	take := func() error {
+		if !wanted() {
+			return nil
+		}
 		// A node that has never had a leader has shown nothing, not even who its users are.
 		// It is still catching up, so no other call gets to see this.
 		if state, unshown = m.replica.Remnant(); state != nil && m.history.Current() == nil {
@@ -47,7 +59,7 @@ func (m *member) Remnant() (*store.State, []entry.Record) {
 		}
 		return nil
 	}
-	if m.view.Load().status.HeadLost == nil || m.doAndWait(take) != nil {
+	if m.doAndWait(take) != nil {
 		return nil, nil
 	}
 	return state, unshown

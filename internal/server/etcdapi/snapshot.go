@@ -103,7 +103,7 @@ func (s *Server) makeSnapshot(ctx context.Context, out *snapshotSender) (err err
 		state, out.revision = remnant, remnant.Revision()
 	}
 	var buffer []byte
-	load := loaderWith(unshown, func(kvs []*entry.KeyValue) error {
+	load := LoaderWith(unshown, func(kvs []*entry.KeyValue) error {
 		buffer = slices.Grow(buffer[:0], int(store.UnloadedBytes(kvs)))
 		return s.history.LoadInParallel(ctx, kvs, buffer)
 	})
@@ -234,8 +234,8 @@ func snapshotError(err error) error {
 	return status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
 }
 
-// loaderWith extends load to the values that records wrote.
-func loaderWith(records []entry.Record, load store.Loader) store.Loader {
+// LoaderWith extends load to the values that records wrote.
+func LoaderWith(records []entry.Record, load store.Loader) store.Loader {
 	written := map[entry.ValueID][]byte{}
 	for _, r := range records {
 		for i := range r.Changes {
