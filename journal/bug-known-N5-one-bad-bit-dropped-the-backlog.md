@@ -17,9 +17,10 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 **Cost.** A new folder, and an optional field `partial` in a saved log's description. Damaged files stay until the operator deletes them.
 
-**Left.** A hole in the middle of every backlog that only a lagging node's *log* covers is joined only as far as that log reaches. The command then refuses, and nothing is deleted.
-An encrypted log whose manifest is damaged in the key itself cannot be read.
+Where only a log leads over a hole in the chunks, the command holds all that follows in memory.
+
+**Left.** An encrypted log whose manifest is damaged in the key itself cannot be read.
 
 **Tests.** `TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk` and `TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted` in internal/tool/recovery. The second takes over the claim about a log to which no chunks lead from `TestARecoveryReadsNoSavedBacklogIntoMemory`.
 `TestARebuildNeedsConsentToALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` asked only for a warning, and asks for a refusal too.
-`TestABadBlockCostsTheLogOneBatchAtMost` and `TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept` in internal/storage/wal.
+`TestALaggingNodesLogLeadsOverAHoleInEveryBacklog` is there too. `TestABadBlockCostsTheLogOneBatchAtMost` and `TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept` in internal/storage/wal.

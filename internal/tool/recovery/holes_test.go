@@ -186,3 +186,20 @@ func TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted(t *testing.T) 
 		})
 	}
 }
+
+func TestALaggingNodesLogLeadsOverAHoleInEveryBacklog(t *testing.T) {
+	eachHead(t, "it ends inside a chunk", func(t *testing.T, loseHead func(*Leader)) {
+		l, a, b := afterOutage(t)
+		a.spoilChunk(2)
+		b.spoilChunk(1)
+		a.restartAndSave()
+		b.restartAndSave()
+		log, entries := l.SavedLog("b", l.Latest.Tip.Index, nil)
+		log.Last, entries = entries[24].Position, entries[:25]
+		l.Save(log, entries)
+		loseHead(l)
+		if p, err := planWithout(l, false); err != nil || p.kept.Last() != l.State().Position() {
+			t.Errorf("got %v, %v", p, err)
+		}
+	})
+}

@@ -85,6 +85,9 @@ func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over
 	if b.snapshots, err = a.FindSnapshots(ctx, cluster, objects); err != nil {
 		return nil, err
 	}
+	if err := b.leadOverHoles(ctx); err != nil {
+		return nil, err
+	}
 	b.dropUnusedJumps(e)
 	other := b
 	err = b.keepBest(ctx, e, objects)
@@ -230,7 +233,6 @@ func (b *rebuilder) readLogs(ctx context.Context) error {
 		}
 		b.entries = append(b.entries, entries)
 	}
-	joinLogs(b.entries)
 	return nil
 }
 
@@ -254,6 +256,32 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []archive.DataObject
 	chunks = append(chunks, slices.DeleteFunc(named, func(c head.Chunk) bool { return c.Inline == "" })...)
 	b.endingAt, err = joinChunks(ctx, b.Archive, chunks, entry.Origin)
 	return err
+}
+
+// leadOverHoles joins the logs, each with the chunks that go on from it if a run of those starts inside it.
+func (b *rebuilder) leadOverHoles(ctx context.Context) error {
+	var starts []entry.Position
+	for _, c := range b.endingAt {
+		if _, linked := b.endingAt[c.After]; !linked {
+			starts = append(starts, c.After)
+		}
+	}
+	for i, l := range b.Logs {
+		log := Tail{After: l.Base, Entries: b.entries[i]}
+		// A start with a snapshot at or after it is the history's own.
+		if !slices.ContainsFunc(starts, func(p entry.Position) bool {
+			return p.Index > l.Base.Index && log.Holds(p) && !slices.ContainsFunc(b.snapshots, func(s head.Snapshot) bool { return s.At.Index >= p.Index })
+		}) {
+			continue
+		}
+		more, err := UploadedTail(ctx, b.Archive, &head.Head{Cluster: b.Cluster, Manifest: head.Manifest{Tip: l.Last}})
+		if err != nil {
+			return err
+		}
+		b.entries[i] = append(b.entries[i], more...)
+	}
+	joinLogs(b.entries)
+	return nil
 }
 
 // A branchEnd is where a history could end: at an object, and then at a log.

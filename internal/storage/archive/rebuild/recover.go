@@ -91,7 +91,12 @@ func Tails(ctx context.Context, a *archive.Archive, h *head.Head, logs []head.Sa
 		if err != nil {
 			return nil, err
 		}
-		runs, from = append(runs, entries), append(from, l.Node)
+		// It may lead over a hole in the chunks.
+		more, err := UploadedTail(ctx, a, &head.Head{Cluster: h.Cluster, Manifest: head.Manifest{Tip: l.Last}})
+		if err != nil {
+			return nil, err
+		}
+		runs, from = append(runs, append(entries, more...)), append(from, l.Node)
 		joinLogs(runs)
 	}
 	for i, run := range runs[len(tails):] {
