@@ -46,6 +46,8 @@ type Node struct {
 	Saved entry.Position `json:"saved,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
+	// HasPass says that a later process may start as a guest, and take in entries while this record still stands.
+	HasPass bool `json:"has_pass,omitempty"`
 	// Holds is the last entry on the disk of a node that has left, which the bucket may lack.
 	Holds entry.Position `json:"holds,omitzero"`
 }

@@ -48,6 +48,10 @@ func TestAPassLetsInOnlyItsOwnNodeAndOnlyWhileItIsHonoured(t *testing.T) {
 	expect("no pass", process("c", nil, false), false)
 	expect("a guest in an outage", guest, true)
 
+	host.Forget("b")
+	expect("a guest whose last process left cleanly", process("b", pass, false), true)
+	expect("the first guest again", guest, true)
+
 	honoured.Store(false)
 	expect("that guest afterwards", guest, true)
 	expect("its successor, with a new pass", process("b", newKey(), true), true)

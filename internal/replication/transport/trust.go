@@ -161,7 +161,12 @@ func (k *keyring) expect(name string) *knownPeer {
 func (k *keyring) forget(name string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	delete(k.known, name)
+	// A node that has stopped cleanly may start again in an outage.
+	if p := k.known[name]; p != nil && p.pass != "" {
+		p.record, p.guest = head.Node{}, ""
+	} else {
+		delete(k.known, name)
+	}
 }
 
 // verify checks that the other end of conn is m, by its node's pass or else by its record.

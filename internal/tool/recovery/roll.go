@@ -115,10 +115,17 @@ func (r *roll) unheard() []string {
 	return slices.DeleteFunc(r.names(), func(name string) bool {
 		n := r.record(name)
 		// A node that an earlier recovery gave up would have written its record before it took in anything more.
-		idle := n.Left && (n.Holds.Compare(n.Seen.Tip) <= 0 || n.Holds.Compare(r.kept) <= 0) || r.sound && n.Seen.Epoch < r.head.Recovered
+		idle := r.leftWithNothing(n) || r.sound && n.Seen.Epoch < r.head.Recovered
 		return idle && !(r.sound && r.head.Voters.Names(name)) ||
 			slices.ContainsFunc(r.logs, func(l head.SavedLog) bool { return l.Node == name && r.isCurrent(l) })
 	})
+}
+
+// leftWithNothing reports whether a node has stopped cleanly, and can have no entry that a recovery lacks.
+func (r *roll) leftWithNothing(n head.Node) bool {
+	// A guest writes no record. But it needs a cluster that runs.
+	mayBeGuest := n.HasPass && slices.ContainsFunc(r.records, func(other head.Node) bool { return !other.Left })
+	return n.Left && !mayBeGuest && (n.Holds.Compare(n.Seen.Tip) <= 0 || n.Holds.Compare(r.kept) <= 0)
 }
 
 // isCurrent reports whether l has all that its node holds.

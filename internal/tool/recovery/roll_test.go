@@ -47,6 +47,11 @@ func TestARecoveryNamesEveryNodeThatHasSavedNoCurrentLog(t *testing.T) {
 			r.record("stopped", head.Node{Left: true, Holds: end(r.log)})
 			want = []string{"a", "b", "c", "stopped"}
 		},
+		"one that may have come back as a guest": func(r *ruin) {
+			r.strand("a", "b", "c")
+			r.record("stopped", head.Node{Left: true, HasPass: true})
+			want = []string{"a", "b", "c", "stopped"}
+		},
 		"one whose entries another has saved": func(r *ruin) {
 			r.strand("a", "b", "c")
 			r.record("stopped", head.Node{Left: true, Holds: end(r.log)})
