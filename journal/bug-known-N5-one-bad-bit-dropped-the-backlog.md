@@ -19,7 +19,7 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 Where only a log leads over a hole in the chunks, the command holds all that follows in memory.
 
-**Left.** An encrypted log whose manifest is damaged in the key itself cannot be read.
+**Left.** An encrypted log whose manifest has lost more than one bit cannot be read, since the key is stored once: `TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry` is marked. A second copy takes a new format of the log.
 
 **Tests.** `TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk` and `TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted` in internal/tool/recovery. The second takes over the claim about a log to which no chunks lead from `TestARecoveryReadsNoSavedBacklogIntoMemory`.
 `TestARebuildNeedsConsentToALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` asked only for a warning, and asks for a refusal too.

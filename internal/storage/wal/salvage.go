@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -15,8 +14,12 @@ import (
 // A damaged log vouches for nothing, but its sound batches may be the only copy of their entries.
 // Each entry names the checksum of the one before, so a recovery can tell where a piece belongs.
 
-// runBytesMax is where a long run is split, so that a salvage needs little memory.
-const runBytesMax = 16 << 20
+const (
+	// runBytesMax is where a long run is split, so that a salvage needs little memory.
+	runBytesMax = 16 << 20
+	// manifestBytesMax has room for all the incarnations and hundreds of segments.
+	manifestBytesMax = 16 << 10
+)
 
 // A wreck is a damaged log, as far as Open has read it.
 type wreck struct {
@@ -32,16 +35,24 @@ type wreck struct {
 
 func (l *Log) newWreck(names []string, o Options) *wreck {
 	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage}
-	if len(w.segments) == 0 && l.keys != nil {
-		// The manifest fails its checksum, but the key in it has a check of its own.
+	if len(w.segments) == 0 {
 		b, _ := l.fs.ReadFile(l.path(manifestName))
-		r := codec.NewReader(b)
-		r.Take(len(magic))
-		r.Uvarint()
-		key, _ := l.keys.Unwrap(r.Bytes())
-		w.key = cmp.Or(key, w.key)
+		w.mendManifest(b[:min(len(b), manifestBytesMax)], l.keys)
 	}
 	return w
+}
+
+// mendManifest looks for one flipped bit, since nothing else has the key of an encrypted log.
+func (w *wreck) mendManifest(b []byte, keys *crypt.Ring) {
+	for bit := range 8 * len(b) {
+		b[bit/8] ^= 1 << (bit % 8)
+		if m, err := decodeManifest(b); err == nil {
+			w.manifest = m
+			w.key, _ = m.unwrapKey(keys) // without it no batch can be decoded
+			return
+		}
+		b[bit/8] ^= 1 << (bit % 8)
+	}
 }
 
 // clearWreck salvages and deletes a damaged log that a full disk has left in place. As with
@@ -64,7 +75,7 @@ func (l *Log) clearWreck(base entry.Position) error {
 // salvage offers keep every run of entries that can still be read. A run may be of a branch that a later one replaced.
 func (w *wreck) salvage() (failure error) {
 	segments, salted := w.segments, true
-	if len(segments) == 0 { // the manifest is what is damaged
+	if len(segments) == 0 { // the manifest is beyond mending
 		salted = false
 		for _, name := range w.names {
 			if file, ok := segmentNumber(name); ok {

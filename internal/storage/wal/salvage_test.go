@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // writtenOneByOne returns a killed log in which each entry has a batch of its own.
@@ -101,4 +102,33 @@ func TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept(t *testing.T) {
 	if must(t, errors.Join(log.Replace(entry.Origin, nil), log.Append(entries[:1]))); len(kept) != len(entries) {
 		t.Errorf("%d entries were kept once there was room", len(kept))
 	}
+}
+
+// requireAllKept spoils the manifest, which has no entry itself.
+func requireAllKept(t *testing.T, keys *crypt.Ring, spoil func(manifest []byte)) {
+	fs, o, entries := writtenOneByOne(t, keys)
+	manifest, _ := fs.ReadFile(dir + "/manifest")
+	spoil(manifest)
+	fs.WriteFile(dir+"/manifest", manifest)
+	var kept int
+	o.Salvage = func(_ uint64, run []*entry.Entry) error {
+		kept += len(run)
+		return nil
+	}
+	if _, _, err := wal.Open(fs, dir, o); err != nil || kept != len(entries) {
+		t.Errorf("%d of %d entries were kept: %v", kept, len(entries), err)
+	}
+}
+
+func TestABadBitInTheKeyOfAnEncryptedLogCostsNoEntry(t *testing.T) {
+	requireAllKept(t, crypttest.Ring(t, "a"), func(manifest []byte) { manifest[40] ^= 1 })
+}
+
+func TestTheLossOfTheManifestCostsAPlainLogNoEntry(t *testing.T) {
+	requireAllKept(t, nil, func(manifest []byte) { clear(manifest) })
+}
+
+func TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry(t *testing.T) {
+	known.Bug(t, "known-N5", "0 of 12 entries were kept")
+	requireAllKept(t, crypttest.Ring(t, "a"), func(manifest []byte) { clear(manifest) })
 }
