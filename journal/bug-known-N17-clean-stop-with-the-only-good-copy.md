@@ -10,6 +10,6 @@
 
 **Cost.** A stop of the last nodes takes as long as a download of the data, and each of them pays for one.
 
-**Left.** A node that is killed saves nothing, and rot can take a day to find while the cluster runs. Both need a snapshot on the local disk, or far more reading.
+**Left.** A node that is killed saves nothing, and rot can take a day to find while the cluster runs. Both need a snapshot on the local disk, or far more reading. `TestNodesThatAreKilledBeforeTheyNoticeDamageComeBackWithTheirKeys` is marked.
 
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.

@@ -7,6 +7,6 @@
 **Fix.** Without a leader, a node leaves only once its log is flushed or saved. A leader's dismissal is not enough for a recovery either, since that leader may be lost next.
 So the record says where the disk ends, and a recovery asks for any node that has left with more than it keeps.
 
-**Cost.** Such a stop waits for up to a `--lease`. A record has the optional field `holds`. No message and no rule of a takeover changes, so the models stay as they are.
+**Cost.** Such a stop waits for up to a `--lease`. A record has the optional field `holds`. No message and no rule of a takeover changes.
 
-**Tests.** `TestALearnerThatHasLostItsLeaderLeavesOnlyOnceTheBucketHasItsLog` in test/sim, and two cases of `TestARecoveryNamesEveryNodeThatHasSavedNoCurrentLog` in internal/tool/recovery.
+**Tests.** `TestALearnerThatHasLostItsLeaderLeavesOnlyOnceTheBucketHasItsLog` in test/sim, with two planted mistakes, the model test/model/leave, and two cases of `TestARecoveryNamesEveryNodeThatHasSavedNoCurrentLog` in internal/tool/recovery.

@@ -10,5 +10,7 @@ If nothing can be shown, as when the history has been dropped, the backlog is se
 **Cost.** One more read of a chunk at a start with a backlog under another leader. A node that was away with a backlog for longer than the bucket keeps history sets it aside on the right bucket too, and it takes room until it is deleted.
 
 **Left.** A running node still trims by index. It has checked each head against the one before, so it would take an endpoint that begins to lead to a copy while the node runs.
+To prove the backlog at each change of leader would save it, but not the log, which the protocol drops meanwhile. The node would have to check the identity before it takes in such a head.
+`TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` is marked.
 
 **Test.** `TestAStartGivesUpOnlyABacklogThatTheBucketIsShownToHold` in internal/node.

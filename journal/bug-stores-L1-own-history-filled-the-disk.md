@@ -11,6 +11,6 @@ It then refuses every put and grant with `NOSPACE`, and takes deletions. Cached 
 
 **Cost.** The live data of such a node can take about a third of the disk, less its history. Data that compresses well is counted at its full size.
 
-**Left.** A disk that something else fills to the last block still takes no head. The node waits until there is room.
+**Left.** A disk that something else fills to the last block still takes no head. The node waits until there is room: `TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled` is marked.
 
 **Test.** `TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk` in test/faults.

@@ -8,21 +8,31 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
-func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
+const singleDiskBytes = 512 << 20
+
+// beginSingle returns a node that has no --bucket and a small disk, and has yet to start.
+func beginSingle(t *testing.T) (*trial, *cluster.Node) {
 	parallel(t)
 	tr := &trial{T: t, cluster: clustertest.Start(t, cluster.Config{NoInit: true})}
 	n, err := tr.cluster.NewNode()
 	tr.must(err)
 	n.Flags = []string{"--init-if-empty", "--data-dir", n.DataDir, "--client-listen", n.ClientAddress, "--peer-listen", n.PeerAddress, "--http-listen", n.HTTPAddress}
-	mountDisk(t, n, 512<<20)
+	mountDisk(t, n, singleDiskBytes)
+	return tr, n
+}
+
+func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
+	tr, n := beginSingle(t)
 	ballast := filepath.Join(n.DataDir, "ballast")
 	tr.must(errors.Join(os.WriteFile(ballast, make([]byte, 200<<20), 0o600), n.Start(), n.AwaitReady(tr.patience())))
 	client, value := clustertest.Client(t, n.ClientAddress), make([]byte, 1<<20)
@@ -31,7 +41,7 @@ func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
 		_, err := client.Put(ctx, key, string(value))
 		return err
 	}
-	tr.must(put(tr.patience(), "kept"))
+	err := put(tr.patience(), "kept")
 	for i := 0; err == nil; i++ {
 		err = put(tr.patience(), fmt.Sprint("k", i%10))
 	}
@@ -46,4 +56,23 @@ func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
 	}))
 	tr.must(os.Remove(ballast))
 	tr.must(cluster.Await(tr.patience(), "a put once there is room", func(ctx context.Context) error { return put(ctx, "k0") }))
+}
+
+func TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled(t *testing.T) {
+	known.SlowBug(t, "stores-L1", "waiting for a read after the restart")
+	tr, n := beginSingle(t)
+	tr.must(errors.Join(n.Start(), n.AwaitReady(tr.patience())))
+	client := clustertest.Client(t, n.ClientAddress)
+	_, err := client.Put(tr.patience(), "kept", "")
+	tr.must(errors.Join(err, n.Stop(tr.patience()), os.RemoveAll(valuesDir(n))))
+	if os.WriteFile(filepath.Join(n.DataDir, "ballast"), make([]byte, singleDiskBytes), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	tr.must(n.Start())
+	ctx, cancel := context.WithTimeout(tr.patience(), 20*time.Second)
+	defer cancel()
+	tr.must(cluster.Await(ctx, "a read after the restart", func(ctx context.Context) error {
+		_, err := client.Get(ctx, "kept", clientv3.WithSerializable())
+		return err
+	}))
 }

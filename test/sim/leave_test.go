@@ -33,3 +33,12 @@ func TestALearnerThatHasLostItsLeaderLeavesOnlyOnceTheBucketHasItsLog(t *testing
 		}
 	})
 }
+
+func init() {
+	const story = "TestALearnerThatHasLostItsLeaderLeavesOnly"
+	mistakes = append(mistakes,
+		mistake{name: "a node without a leader leaves at once", story: story, edits: []edit{
+			{"replication/protocol/stepdown.go", "!m.bucketHasLog()", "m.vacancy == nil"}}},
+		mistake{name: "a node leaves without saying what it holds", story: story, edits: []edit{
+			{"replication/protocol/stepdown.go", "true, m.holdsThrough()", "true, entry.Position{}"}}})
+}
