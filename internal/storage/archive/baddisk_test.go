@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"errors"
 	"syscall"
 	"testing"
@@ -72,7 +73,9 @@ func TestARestoreWorksAroundASnapshotOnABadSector(t *testing.T) {
 		}
 		return nil
 	})
-	state, _, err := l.Reader().Restore(l.Ctx, nil)
+	ctx, cancel := context.WithTimeout(l.Ctx, 20*time.Second)
+	defer cancel()
+	state, _, err := l.Reader().Restore(ctx, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
