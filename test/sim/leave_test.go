@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -39,6 +40,33 @@ func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a node without a leader leaves at once", story: story, edits: []edit{
 			{"replication/protocol/stepdown.go", "!m.bucketHasLog()", "m.vacancy == nil"}}},
+		mistake{name: "a node saves its log only once", story: "TestANodeSavesItsLogAgain", edits: []edit{
+			{"replication/protocol/savelog.go", "s.saved && s.last == m.log.last() ||", "s.saved ||"}}},
 		mistake{name: "a node leaves without saying what it holds", story: story, edits: []edit{
 			{"replication/protocol/stepdown.go", "true, m.holdsThrough()", "true, entry.Position{}"}}})
+}
+
+func TestANodeSavesItsLogAgainOnceItHasFetchedABacklog(t *testing.T) {
+	tellWithOutageLease(t, spillPlan(3), func(w *world) {
+		leader := w.holder()
+		behind, ahead := w.others(leader)[0], w.others(leader)[1]
+		healBucket, heal := both(leader.cutFromBucket(), ahead.cutFromBucket()), w.isolate(behind)
+		saved := func(end entry.Position) bool {
+			return slices.ContainsFunc(w.savedLogs(), func(l head.SavedLog) bool { return l.Node == behind.name && l.Last == end })
+		}
+		last := func() entry.Position { return behind.process.replica.Status().Last }
+		w.runFor(4 * w.config.Lease)
+		before := last()
+		w.expect(saved(before), "it has saved its log")
+		leader.kill()
+		heal()
+		w.finely("it has fetched some", func() bool { return last() != before })
+		ahead.kill()
+		w.runFor(3 * w.config.Lease)
+		w.expect(saved(last()), "it has saved what it fetched")
+		healBucket()
+		leader.start()
+		ahead.start()
+		w.awaitDrained()
+	})
 }

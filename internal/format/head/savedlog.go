@@ -21,7 +21,9 @@ type SavedLog struct {
 	Process entry.Incarnation `json:"process,string,omitempty"`
 	// Sealed says that the head was sound, and that the node sealed its epoch first.
 	Sealed bool `json:"sealed,omitempty"`
-	// Partial says that it is only a piece of a damaged log. Of Base, only the index is known.
+	// By is the process that saved a sealed log. A later one has sealed nothing, and may have taken in more.
+	By entry.Incarnation `json:"by,string,omitempty"`
+	// Partial says that it is only a piece of a damaged log. If it has entries, only the index of Base is known.
 	Partial bool `json:"partial,omitempty"`
 }
 

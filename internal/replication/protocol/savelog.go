@@ -32,8 +32,13 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 		m.record.Serial++
 	}
 	s := v.save
+	// A takeover may fetch committed entries whatever has been sealed. They are saved too, once no more come.
+	if holds := m.holdsThrough(); s.last != (entry.Position{}) && m.record.Holds != holds {
+		m.record.Holds, s.retryAt = holds, m.now+m.BucketTimeout
+		m.record.Serial++
+	}
 	// No leader is sealed out while the bucket takes no puts: see trial.go.
-	if s.saved || m.landedSent < due {
+	if s.saved && s.last == m.log.last() || m.landedSent < due {
 		return
 	}
 	m.showSaving()
@@ -41,6 +46,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 		return
 	}
 	m.seal(m.head.LastEpoch())
+	m.record.Holds, s.saved = m.holdsThrough(), false
 	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Process: m.Self.Incarnation, Sealed: true}
 	if m.log.contains(m.storedTip()) {
 		log.Base = m.storedTip()

@@ -36,7 +36,7 @@ func (p piece) isChunk() bool { return isSpilled(spilledObject(p.file)) }
 func (s *Spill) OpenLog(o wal.Options, seen head.Mark) (*wal.Log, wal.Contents, error) {
 	var unstored []piece
 	opened := false
-	o.Check = s.Load
+	o.Check, o.Forgotten = s.Load, s.keepBroken
 	o.Salvage = func(cluster uint64, run []*entry.Entry) error {
 		if run[len(run)-1].Index <= seen.Tip.Index {
 			return nil
@@ -51,11 +51,7 @@ func (s *Spill) OpenLog(o wal.Options, seen head.Mark) (*wal.Log, wal.Contents, 
 	if opened = true; err != nil {
 		return nil, local, err
 	}
-	// Until the log had forgotten its incarnations, the damage had to stay where the next start would find it.
-	if err = s.keepBroken(); err == nil {
-		err = s.loadRemains(unstored)
-	}
-	if err != nil {
+	if err := s.loadRemains(unstored); err != nil {
 		return nil, local, errors.Join(err, log.Abandon())
 	}
 	return log, local, nil
@@ -99,21 +95,16 @@ func (s *Spill) readRun(p piece) (l head.SavedLog, entries []*entry.Entry, err e
 	return l, entries, err
 }
 
-// keepBroken moves the files of a spill that Load found damaged.
-func (s *Spill) keepBroken() error {
-	if len(s.broken) == 0 {
-		return nil
+// keepBroken moves the files of a spill that Load found damaged. Until the log has forgotten its
+// incarnations they must stay where the next start finds the damage. It does no harm if they stay longer.
+func (s *Spill) keepBroken() {
+	if len(s.broken) == 0 || s.fs.MakeDir(s.remainsDir()) != nil {
+		return
 	}
-	if err := s.fs.MakeDir(s.remainsDir()); err != nil {
-		return err
+	for len(s.broken) > 0 && s.fs.Rename(filepath.Join(s.dir, s.broken[0]), filepath.Join(s.remainsDir(), s.broken[0])) == nil {
+		s.broken = s.broken[1:]
 	}
-	for _, file := range s.broken {
-		if err := s.fs.Rename(filepath.Join(s.dir, file), filepath.Join(s.remainsDir(), file)); err != nil {
-			return err
-		}
-	}
-	s.broken = nil
-	return errors.Join(s.fs.SyncDir(s.remainsDir()), s.fs.SyncDir(s.dir))
+	_ = errors.Join(s.fs.SyncDir(s.remainsDir()), s.fs.SyncDir(s.dir))
 }
 
 // loadRemains adds those on the disk to the pieces. A file that cannot be read is left for the operator.
@@ -121,6 +112,11 @@ func (s *Spill) loadRemains(pieces []piece) error {
 	files, err := s.fs.List(s.remainsDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	for _, file := range s.broken {
+		if c, err := s.check(s.dir, file); err == nil {
+			pieces = append(pieces, piece{Chunk: c, file: file})
+		}
 	}
 	for _, file := range files {
 		p := piece{file: file}
@@ -161,6 +157,18 @@ func (s *Spill) Remains(cluster uint64) (last entry.Position) {
 func (a *Archive) saveRemains(ctx context.Context, l head.SavedLog) error {
 	s, tip := a.opts.Spill, l.Seen.Tip
 	pieces := slices.DeleteFunc(s.pieces(l.Seen.Cluster), func(p piece) bool { return p.Last.Index <= tip.Index || p.Last.Epoch < tip.Epoch })
+	part := head.SavedLog{Node: l.Node, Seen: l.Seen, Process: l.Process, Sealed: l.Sealed, By: l.By, Partial: true}
+	for _, p := range pieces {
+		if p.isChunk() && p.Last.Compare(part.Last) > 0 {
+			part.Base, part.Last = p.Last, p.Last
+		}
+	}
+	// An empty log tells a recovery that chunks past a hole are committed, and no leader's last uploads.
+	if part.Last.Index > 0 {
+		if err := a.putLog(ctx, part, nil); err != nil {
+			return err
+		}
+	}
 	return pipeline(ctx, a, pieces, func(p piece) int64 { return 2 * cmp.Or(p.Bytes, int64(a.opts.PartBytes)) }, func(ctx context.Context, p piece) (_ struct{}, err error) {
 		if p.isChunk() {
 			return struct{}{}, a.saveChunk(ctx, l.Seen, p.Chunk)
@@ -171,7 +179,8 @@ func (a *Archive) saveRemains(ctx context.Context, l head.SavedLog) error {
 		} else if err != nil {
 			return struct{}{}, err
 		}
-		part := head.SavedLog{Node: l.Node, Seen: l.Seen, Base: p.After, Last: p.Last, Process: l.Process, Sealed: l.Sealed, Partial: true}
+		part := part
+		part.Base, part.Last = p.After, p.Last
 		return struct{}{}, a.putLog(ctx, part, entries)
 	}, func(struct{}) error { return nil })
 }

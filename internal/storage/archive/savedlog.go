@@ -25,6 +25,9 @@ const (
 // SavedLogName returns what the names of l's objects begin with.
 func SavedLogName(l head.SavedLog) string {
 	name := objname.Folder(objname.LogsPrefix, l.Seen.Cluster) + l.Node
+	if l.By != 0 {
+		name += fmt.Sprintf(".by%016x", uint64(l.By))
+	}
 	if l.Partial {
 		name += ".partial"
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	// store them durably. If the disk is full the files stay as they are, and Replace calls it again. After any other
 	// error Open fails. cluster is 0 if the damage has hidden it.
 	Salvage func(cluster uint64, run []*entry.Entry) error
+	// Forgotten, if not nil, is called once a log that was given to Salvage has durably been emptied.
+	Forgotten func()
 	// OnlyCopy has Open fail with ErrDamaged, and change nothing, where it would empty a damaged log.
 	OnlyCopy bool
 	// Keys encrypt the log. If they do not go with the directory, Open fails with a crypt.Mismatch and changes nothing.
@@ -123,9 +125,9 @@ func (l *Log) open(o Options) (Contents, error) {
 	} else if IsDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
 		if o.Salvage != nil {
-			w := l.newWreck(names, o)
-			if failure := w.salvage(); isFull(failure) {
-				l.wreck, c.Full = w, l.fail(l.describe(failure))
+			l.wreck = l.newWreck(names, o)
+			if failure := l.wreck.salvage(); isFull(failure) {
+				c.Full = l.fail(l.describe(failure))
 			} else if failure != nil {
 				return c, fmt.Errorf("%w (%w), and what is sound of it cannot be kept: %w", ErrDamaged, err, failure)
 			}
@@ -139,7 +141,7 @@ func (l *Log) open(o Options) (Contents, error) {
 	// One beyond the limit never got through Join, so it cannot have voted.
 	l.incarnations = append(l.incarnations[:min(len(l.incarnations), incarnationsMax)], o.Incarnation)
 	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
-	if l.wreck != nil {
+	if c.Full != nil {
 		return c, nil
 	}
 	if len(l.segments) == 0 {
@@ -176,7 +178,14 @@ func (l *Log) discard() error {
 	if err := l.remove(manifestName); err != nil {
 		return err
 	}
-	return l.fs.SyncDir(l.dir)
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return err
+	}
+	if l.wreck != nil && l.wreck.forgotten != nil {
+		l.wreck.forgotten()
+	}
+	l.wreck = nil
+	return nil
 }
 
 // resume readies the log that was read for appending.

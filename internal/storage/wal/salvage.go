@@ -28,13 +28,14 @@ type wreck struct {
 	names        []string
 	segmentBytes int
 	manifest
-	key  *crypt.Key
-	keep func(cluster uint64, run []*entry.Entry) error
-	last entry.Position // the highest that salvage has found
+	key       *crypt.Key
+	keep      func(cluster uint64, run []*entry.Entry) error
+	forgotten func()         // or nil
+	last      entry.Position // the highest that salvage has found
 }
 
 func (l *Log) newWreck(names []string, o Options) *wreck {
-	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage}
+	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage, forgotten: o.Forgotten}
 	if len(w.segments) == 0 {
 		b, _ := l.fs.ReadFile(l.path(manifestName))
 		w.mendManifest(b[:min(len(b), manifestBytesMax)], l.keys)
@@ -67,7 +68,6 @@ func (l *Log) clearWreck(base entry.Position) error {
 	if err := l.discard(); err != nil {
 		return err
 	}
-	l.wreck = nil
 	l.removeUnusedSegments()
 	return l.beginEmptied()
 }

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -133,7 +135,14 @@ func TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk(t *testing.T) {
 		"the first and the last": func(a, b *holder) { a.spoilChunk(0); b.spoilChunk(5) },
 		"two chunks on each":     func(a, b *holder) { a.spoilChunk(0); b.spoilChunk(1); a.spoilChunk(4); b.spoilChunk(4) },
 		"both logs":              func(a, b *holder) { a.spoilBatch(2); b.spoilBatch(6) },
-		"everything":             func(a, b *holder) { a.spoilChunk(8); a.spoilBatch(7); b.spoilChunk(2); b.spoilBatch(0) },
+		"a disk is full at first": func(a, b *holder) {
+			a.spoilChunk(1)
+			b.spoilChunk(3)
+			a.disk.SetCapacity(1)
+			a.open()
+			a.disk.SetCapacity(0)
+		},
+		"everything": func(a, b *holder) { a.spoilChunk(8); a.spoilBatch(7); b.spoilChunk(2); b.spoilBatch(0) },
 	} {
 		eachHead(t, name, func(t *testing.T, loseHead func(*Leader)) {
 			l, a, b := afterOutage(t)
@@ -160,7 +169,15 @@ func TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk(t *testing.T) {
 func TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted(t *testing.T) {
 	for name, save := range map[string]func(*holder){
 		"the nodes restart": (*holder).restartAndSave,
-		"they run on":       func(h *holder) { h.save(h.archive.Spilled().Tip) },
+		"their logs are empty": func(h *holder) {
+			h.disk.Kill()
+			log, _, err := wal.Open(h.disk, "data", wal.Options{Incarnation: voter})
+			if err = errors.Join(err, log.Replace(h.archive.Spilled().Tip, nil)); err != nil {
+				h.T.Fatal(err)
+			}
+			h.restartAndSave()
+		},
+		"they run on": func(h *holder) { h.save(h.archive.Spilled().Tip) },
 	} {
 		eachHead(t, name, func(t *testing.T, loseHead func(*Leader)) {
 			l, a, b := afterOutage(t)
@@ -200,6 +217,43 @@ func TestALaggingNodesLogLeadsOverAHoleInEveryBacklog(t *testing.T) {
 		loseHead(l)
 		if p, err := planWithout(l, false); err != nil || p.kept.Last() != l.State().Position() {
 			t.Errorf("got %v, %v", p, err)
+		}
+	})
+}
+
+func TestARestartedNodeSavesWhatTheBucketHasLostOfItsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, a, _ := afterOutage(t)
+		end := a.archive.Spilled().Tip
+		saveAs := func(process entry.Incarnation) error {
+			return a.archive.SaveLog(l.Ctx, head.SavedLog{Node: a.name, Seen: l.Latest.Mark(), Base: end, Last: end, Process: voter + 9, By: process, Sealed: true}, nil)
+		}
+		err := saveAs(voter)
+		chunks := l.Names(objname.ChunksPrefix)
+		l.Replace(chunks[len(chunks)-3], nil)
+		if _, refusal := planWithout(l, false); err != nil || !errors.Is(refusal, ErrLoss) || !strings.Contains(refusal.Error(), "restart") {
+			t.Fatalf("got %v, and %v", err, refusal)
+		}
+		err = saveAs(voter + 1)
+		if p, refusal := planWithout(l, false); errors.Join(err, refusal) != nil || p.kept.Last() != end {
+			t.Errorf("after the restart: %v, %v", err, refusal)
+		}
+	})
+}
+
+// A node with a damaged disk must be given up, though its pieces are wanted.
+func TestARecoveryDoesNotGoOnWhileANodeThatIsGivenUpIsSavingItsLog(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){"for an hour": func(r *ruin) { r.strand("a", "b", "c") }}, func(r *ruin) {
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		saving.Go(func() {
+			for serial := range uint64(1200) {
+				time.Sleep(3 * time.Second)
+				r.record("a", head.Node{Serial: serial})
+			}
+		})
+		if _, err := r.survey(Options{GiveUp: []string{"a", "b", "c"}, AssumeStopped: true}); !errors.Is(err, ErrLoss) {
+			r.Errorf("got %v", err)
 		}
 	})
 }

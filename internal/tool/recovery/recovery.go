@@ -161,6 +161,10 @@ func (p *Plan) endIsProved() bool {
 
 // checkNoOtherLoss fails if confirmed writes may be lost besides those of the nodes that are given up.
 func (p *Plan) checkNoOtherLoss() error {
+	if len(p.roll.saving) > 0 {
+		return fmt.Errorf("%w: some of %v are running, and still saving their logs.\n"+
+			"Run this again once each has logged `saved the log in the bucket`. If they never will, stop them, or give --accept-loss", ErrLoss, p.roll.saving)
+	}
 	var why string
 	switch noneGivenUp := len(p.roll.unheard()) == 0; {
 	case p.survivors.Stranded || p.hasGap() && noneGivenUp:
@@ -171,7 +175,7 @@ func (p *Plan) checkNoOtherLoss() error {
 		return nil
 	}
 	return fmt.Errorf("%w. A recovery would end at revision %d: %s.\n"+
-		"Put back any objects that were deleted, start every node that you still have with its disk, and run this again. If that cannot be done, give --accept-loss",
+		"Put back any objects that were deleted, restart every node that you still have with its disk, so that it saves its log anew, and run this again. If that cannot be done, give --accept-loss",
 		ErrLoss, p.kept.Last().Revision, why)
 }
 

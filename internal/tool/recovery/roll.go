@@ -38,6 +38,8 @@ type roll struct {
 	// If the head is not sound, objects is how far the chunks and snapshots reach, and epoch the latest in any log.
 	objects entry.Position
 	epoch   entry.Epoch
+	// saving are the unheard nodes, if some were still at work on their logs when await ran out of time.
+	saving []string
 	// kept is how far a recovery is known to reach. A node that has left with more on its disk is not accounted for.
 	kept entry.Position
 }
@@ -55,7 +57,7 @@ func (r *roll) read(ctx context.Context, a *archive.Archive, cluster uint64) (er
 // saving their logs. It only spares the operator a second run: no node is given up by it.
 func (r *roll) await(ctx context.Context, a *archive.Archive, cluster uint64) error {
 	var before []head.Node
-	for began, changed := time.Now(), time.Now(); time.Since(changed) < quietTimeout && time.Since(began) < saveTimeout; {
+	for began, changed := time.Now(), time.Now(); time.Since(changed) < quietTimeout; {
 		if err := r.read(ctx, a, cluster); err != nil {
 			return err
 		}
@@ -67,7 +69,10 @@ func (r *roll) await(ctx context.Context, a *archive.Archive, cluster uint64) er
 			return nil
 		}
 		if !slices.EqualFunc(awaited, before, func(x, y head.Node) bool { return x.Member == y.Member && x.Serial == y.Serial }) {
-			before, changed = awaited, time.Now()
+			if before, changed = awaited, time.Now(); time.Since(began) >= saveTimeout {
+				r.saving = r.unheard()
+				return nil
+			}
 		}
 		if err := wait.Sleep(ctx, rollPollInterval); err != nil {
 			return err
@@ -130,7 +135,7 @@ func (r *roll) leftWithNothing(n head.Node) bool {
 
 // isCurrent reports whether l has all that its node holds.
 func (r *roll) isCurrent(l head.SavedLog) bool {
-	if l.Partial {
+	if l.Partial || l.Sealed && r.outgrown(l) {
 		return false
 	}
 	if r.sound {
@@ -145,6 +150,17 @@ func (r *roll) isCurrent(l head.SavedLog) bool {
 	}
 	ranSince := l.Seen.Counter < n.Seen.Counter && (l.Sealed || l.Last.Compare(n.Seen.Tip) < 0)
 	return !ranSince && r.reachesObjects(l) && r.knowsLastEpoch(l)
+}
+
+// outgrown reports whether l's node has taken in more since it sealed l, or has restarted and so may have.
+func (r *roll) outgrown(l head.SavedLog) bool {
+	n := r.record(l.Node)
+	if l.By == 0 || n.Incarnation == 0 {
+		return false
+	}
+	return l.By != n.Incarnation || !slices.ContainsFunc(r.logs, func(other head.SavedLog) bool {
+		return other.Node == l.Node && other.By == l.By && other.Last.Compare(n.Holds) >= 0
+	})
 }
 
 // vouches reports whether the process in the node's record had ended when l was saved, or has been halted ever since.

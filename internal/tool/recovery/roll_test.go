@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,6 +52,15 @@ func TestARecoveryNamesEveryNodeThatHasSavedNoCurrentLog(t *testing.T) {
 			r.strand("a", "b", "c")
 			r.record("stopped", head.Node{Left: true, HasPass: true})
 			want = []string{"a", "b", "c", "stopped"}
+		},
+		"nodes that have restarted, or have fetched more, since they sealed their logs": func(r *ruin) {
+			r.strand()
+			for name, n := range map[string]head.Node{"a": {Member: head.Member{Incarnation: 8}}, "b": {Holds: end(logOf(1, 1, 1))}, "c": {Holds: end(r.log)}} {
+				n.Incarnation = cmp.Or(n.Incarnation, voter)
+				r.record(name, n)
+				r.must(r.archive.SaveLog(r.Context(), head.SavedLog{Node: name, Seen: r.mark, Base: entry.Origin, Last: end(r.log), Process: voter, By: voter, Sealed: true}, r.log))
+			}
+			want = []string{"a", "b"}
 		},
 		"one whose entries another has saved": func(r *ruin) {
 			r.strand("a", "b", "c")
