@@ -11,8 +11,6 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 `cairn recover` refuses without `--accept-loss` if a gap cuts off a saved log or committed objects, or if nothing shows where the history ends. The gap that a leader's last parallel uploads leave is covered by `--give-up`.
 
-It also refuses while a node that is given up is still saving, as an independent test of this fix asked: `TestARecoveryDoesNotGoOnWhileANodeThatIsGivenUpIsSavingItsLog`.
-
 **Failed.** At first a node did not start if its log was damaged and its disk full. Seed 20 of the simulation showed that. It starts, holds the pieces in memory, and leaves the damaged files in place until there is room.
 
 **Weighed.** Letting the nodes fill each other's holes, and take over by themselves. A disk with a hole cannot show where its log ended, so that would have to trust it.

@@ -40,6 +40,8 @@ func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a node without a leader leaves at once", story: story, edits: []edit{
 			{"replication/protocol/stepdown.go", "!m.bucketHasLog()", "m.vacancy == nil"}}},
+		mistake{name: "without voters, a node leaves at once", story: "TestANodeThatIsCutOffDoesNotLeave", edits: []edit{
+			{"replication/protocol/stepdown.go", "v != nil && (", "v != nil && (len(m.head.Voters) == 0 || "}}},
 		mistake{name: "a node saves its log only once", story: "TestANodeSavesItsLogAgain", edits: []edit{
 			{"replication/protocol/savelog.go", "s.saved && s.last == m.log.last() ||", "s.saved ||"}}},
 		mistake{name: "a node leaves without saying what it holds", story: story, edits: []edit{
@@ -68,5 +70,24 @@ func TestANodeSavesItsLogAgainOnceItHasFetchedABacklog(t *testing.T) {
 		leader.start()
 		ahead.start()
 		w.awaitDrained()
+	})
+}
+
+// The leader may be putting a head that makes it a voter, and would then count what it has acknowledged.
+func TestANodeThatIsCutOffDoesNotLeaveWithUnflushedEntriesThoughThereAreNoVoters(t *testing.T) {
+	tell(t, usualPlan(2, 1), func(w *world) {
+		leader, n := w.holder(), w.follower()
+		healBucket := leader.cutFromBucket()
+		w.runFor(second / 2)
+		heal, p := w.isolate(n), n.process
+		w.expect(len(w.head.Voters) == 0 && p.replica.Status().Last.Index > w.head.Tip.Index, "it has entries that the bucket lacks")
+		p.do(fromClient, p.replica.Leave)
+		w.runFor(3 * second)
+		w.expect(!p.replica.Left(), "it stays")
+		healBucket()
+		w.until("it has left, since the bucket has its log", p.replica.Left)
+		heal()
+		n.kill()
+		n.start()
 	})
 }

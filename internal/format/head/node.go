@@ -48,7 +48,7 @@ type Node struct {
 	Left bool `json:"left,omitempty"`
 	// HasPass says that a later process may start as a guest, and take in entries while this record still stands.
 	HasPass bool `json:"has_pass,omitempty"`
-	// Holds is the last entry on the disk of a node that has left, or is saving a sealed log, which the bucket may lack.
+	// Holds is the last entry on the disk of a node that has left, has remains, or is saving a sealed log, which the bucket may lack.
 	Holds entry.Position `json:"holds,omitzero"`
 }
 

@@ -243,15 +243,23 @@ func TestARestartedNodeSavesWhatTheBucketHasLostOfItsBacklog(t *testing.T) {
 
 // A node with a damaged disk must be given up, though its pieces are wanted.
 func TestARecoveryDoesNotGoOnWhileANodeThatIsGivenUpIsSavingItsLog(t *testing.T) {
-	eachRuin(t, map[string]func(*ruin){"for an hour": func(r *ruin) { r.strand("a", "b", "c") }}, func(r *ruin) {
-		var saving sync.WaitGroup
+	var saving sync.WaitGroup
+	eachRuin(t, map[string]func(*ruin){
+		"for an hour": func(r *ruin) {
+			r.strand("a", "b", "c")
+			saving.Go(func() {
+				for serial := range uint64(1200) {
+					time.Sleep(3 * time.Second)
+					r.record("a", head.Node{Serial: serial})
+				}
+			})
+		},
+		"and that holds up its record": func(r *ruin) {
+			r.strand("a", "b", "c")
+			r.record("a", head.Node{Member: head.Member{Incarnation: voter + 1}, Holds: end(r.log)})
+		},
+	}, func(r *ruin) {
 		defer saving.Wait()
-		saving.Go(func() {
-			for serial := range uint64(1200) {
-				time.Sleep(3 * time.Second)
-				r.record("a", head.Node{Serial: serial})
-			}
-		})
 		if _, err := r.survey(Options{GiveUp: []string{"a", "b", "c"}, AssumeStopped: true}); !errors.Is(err, ErrLoss) {
 			r.Errorf("got %v", err)
 		}

@@ -161,9 +161,9 @@ func (p *Plan) endIsProved() bool {
 
 // checkNoOtherLoss fails if confirmed writes may be lost besides those of the nodes that are given up.
 func (p *Plan) checkNoOtherLoss() error {
-	if len(p.roll.saving) > 0 {
-		return fmt.Errorf("%w: some of %v are running, and still saving their logs.\n"+
-			"Run this again once each has logged `saved the log in the bucket`. If they never will, stop them, or give --accept-loss", ErrLoss, p.roll.saving)
+	if saving := p.roll.stillSaving(); len(saving) > 0 {
+		return fmt.Errorf("%w: the nodes %v have started, and have yet to save their logs.\n"+
+			"Run this again once each has logged `saved the log in the bucket`. If they never will, give --accept-loss", ErrLoss, saving)
 	}
 	var why string
 	switch noneGivenUp := len(p.roll.unheard()) == 0; {

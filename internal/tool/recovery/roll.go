@@ -38,8 +38,8 @@ type roll struct {
 	// If the head is not sound, objects is how far the chunks and snapshots reach, and epoch the latest in any log.
 	objects entry.Position
 	epoch   entry.Epoch
-	// saving are the unheard nodes, if some were still at work on their logs when await ran out of time.
-	saving []string
+	// outlasted says that records were still changing when await ran out of time.
+	outlasted bool
 	// kept is how far a recovery is known to reach. A node that has left with more on its disk is not accounted for.
 	kept entry.Position
 }
@@ -70,7 +70,7 @@ func (r *roll) await(ctx context.Context, a *archive.Archive, cluster uint64) er
 		}
 		if !slices.EqualFunc(awaited, before, func(x, y head.Node) bool { return x.Member == y.Member && x.Serial == y.Serial }) {
 			if before, changed = awaited, time.Now(); time.Since(began) >= saveTimeout {
-				r.saving = r.unheard()
+				r.outlasted = true
 				return nil
 			}
 		}
@@ -150,6 +150,17 @@ func (r *roll) isCurrent(l head.SavedLog) bool {
 	}
 	ranSince := l.Seen.Counter < n.Seen.Counter && (l.Sealed || l.Last.Compare(n.Seen.Tip) < 0)
 	return !ranSince && r.reachesObjects(l) && r.knowsLastEpoch(l)
+}
+
+// stillSaving returns the unheard nodes that seem to be at work on their logs. A voter with a damaged disk is never
+// heard, and its uploads may hold up its record. So it counts from its start until it has saved all that it has.
+func (r *roll) stillSaving() []string {
+	return slices.DeleteFunc(r.unheard(), func(name string) bool {
+		n := r.record(name)
+		restarted := r.sound && r.head.Voters.Names(name) && !r.head.Voters.Contains(n.Member) && !n.Left
+		done := slices.ContainsFunc(r.logs, func(l head.SavedLog) bool { return l.Node == name && r.sealedThisHead(l) && !r.outgrown(l) })
+		return !r.outlasted && (!restarted || done || n.Holds.Compare(r.kept) <= 0)
+	})
 }
 
 // outgrown reports whether l's node has taken in more since it sealed l, or has restarted and so may have.
