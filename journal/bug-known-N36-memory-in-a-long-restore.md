@@ -2,7 +2,7 @@
 
 **Open.** Found by seed 78003261 of the simulation. No fix has been tried.
 
-**How it shows.** It holds 15,078 bytes of records, and has room for 14,824.
+**How it shows.** It holds 15,078 bytes of records, and has room for 14,824. Seed 410023901 fails in the same way, with 14,855.
 
 **Cause.** Unknown.
 

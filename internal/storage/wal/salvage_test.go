@@ -78,6 +78,19 @@ func TestABadBlockCostsTheLogOneBatchAtMost(t *testing.T) {
 func TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept(t *testing.T) {
 	fs, o, entries := writtenOneByOne(t, nil)
 	o.Check = func() error { return syscall.EIO }
+	requireUntouched := func() {
+		t.Helper()
+		sound := o
+		sound.Check = nil
+		if _, found, err := wal.Open(fs.Clone(), dir, sound); err != nil || len(found.Entries) != len(entries) {
+			t.Fatalf("found %d entries, and %v", len(found.Entries), err)
+		}
+	}
+	o.Salvage = func(uint64, []*entry.Entry) error { return syscall.EACCES }
+	if _, _, err := wal.Open(fs, dir, o); !errors.Is(err, wal.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+	requireUntouched()
 	o.Salvage = func(uint64, []*entry.Entry) error { return syscall.ENOSPC }
 	start := func() *wal.Log {
 		t.Helper()
@@ -91,6 +104,7 @@ func TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept(t *testing.T) {
 	if log := start(); log.Append(entries[:1]) == nil || log.Replace(entry.Origin, nil) == nil {
 		t.Fatal("the log takes writes")
 	}
+	requireUntouched()
 	var kept []*entry.Entry
 	full := error(syscall.ENOSPC)
 	o.Salvage = func(_ uint64, run []*entry.Entry) error {
@@ -101,6 +115,11 @@ func TestADamagedLogIsNotEmptiedUntilWhatIsSoundHasBeenKept(t *testing.T) {
 	kept, full = nil, nil
 	if must(t, errors.Join(log.Replace(entry.Origin, nil), log.Append(entries[:1]))); len(kept) != len(entries) {
 		t.Errorf("%d entries were kept once there was room", len(kept))
+	}
+	fs.Kill()
+	o.Check = nil
+	if _, found, err := wal.Open(fs, dir, o); err != nil || found.Damage != nil || len(found.Entries) != 1 {
+		t.Errorf("afterwards: %+v, %v", found, err)
 	}
 }
 
