@@ -24,15 +24,14 @@ const (
 
 // announceRules are the shipped ones, if none of the mistakes is set.
 type announceRules struct {
-	putBackOnce   bool // or else any number of times
-	byQuorum      bool // a winner can have a quorum without the old leader
-	quorumVouches bool // the leader may skip the records if its voters have not sealed
-	oldLeader     bool // it is of v0.2.0, and so takes no notice
+	putBackOnce bool // or else any number of times
+	byQuorum    bool // a winner can have a quorum without the old leader
+	oldLeader   bool // it is of v0.2.0, and so takes no notice
 
-	readsBesideNotice, ignoresNotices, hasNoWindow, servesOnNotice       bool
-	trustsReplacedNotice, readsOnlyHolder, trustsSealedQuorum, sendsNone bool
-	outvotesAnyRival, needsNoQuorum                                      bool
-	givesNoticeToOld, noticeTellsOfNoHead                                bool
+	readsBesideNotice, ignoresNotices, hasNoWindow, servesOnNotice  bool
+	trustsReplacedNotice, readsOnlyHolder, quorumVouches, sendsNone bool
+	outvotesAnyRival, needsNoQuorum                                 bool
+	givesNoticeToOld, noticeTellsOfNoHead                           bool
 }
 
 type announcer struct {
@@ -144,7 +143,7 @@ func (r announceRules) announcing(s *announceState, p int8, step announceStep) {
 	a := s.process[p]
 	step(p, "lands its head", a.sent && !a.landed && s.head == a.base, func(n *announceState, a *announcer) {
 		sealed := s.process[1].sent || s.process[2].sent
-		n.head, a.landed, a.vouched = p+1, true, p == 0 && r.quorumVouches && (!sealed || r.trustsSealedQuorum)
+		n.head, a.landed, a.vouched = p+1, true, p == 0 && r.quorumVouches && !sealed
 	})
 	step(p, "lands its record", a.landed && !a.told, func(n *announceState, a *announcer) {
 		a.told, a.toldInTime, n.notices[p] = true, !a.windowOver, false
@@ -224,8 +223,7 @@ func violatesAnnouncements(s *announceState) bool { return s.violation() != "" }
 
 func TestAnnouncementsKeepOneHistoryThoughHeadsArePutBack(t *testing.T) {
 	t.Parallel()
-	// A leader that a quorum vouches for reads only the head, and so relies on that not being put back twice in half a second.
-	for _, r := range []announceRules{{}, {byQuorum: true}, {putBackOnce: true, quorumVouches: true}, {oldLeader: true}} {
+	for _, r := range []announceRules{{}, {byQuorum: true}, {oldLeader: true}} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			r.skipIfLong(t)
@@ -266,11 +264,11 @@ func TestEachMistakeInAnnouncementsIsCaught(t *testing.T) {
 		"a winner reads only its predecessor's record":          {readsOnlyHolder: true},
 		"a notice is given over the head of a leader of v0.2.0": {oldLeader: true, givesNoticeToOld: true},
 		"a notice does not tell of the head that was bid over":  {oldLeader: true, noticeTellsOfNoHead: true},
-		"a quorum that was heard before the put vouches":        {quorumVouches: true, trustsSealedQuorum: true},
+		"a quorum that has not sealed does for the records":     {quorumVouches: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r.putBackOnce = true
+			r.putBackOnce = !r.quorumVouches
 			r.skipIfLong(t)
 			trace, _ := r.explore(violatesAnnouncements)
 			if trace == "" {

@@ -129,6 +129,10 @@ func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 	})
 }
 
+func (p *process) TraceSuccessor(h head.Head, done func(head.Mark, error)) {
+	ask(p, done, func() (head.Mark, error) { return p.archive.TraceSuccessor(p.ctx, &h) })
+}
+
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {
 	if lent := p.lent; lent != nil {
 		p.lent = nil

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // writeInIsolation cuts the leader off from the other nodes and from the bucket, has one follower stand still, and gives the leader a write.
@@ -44,21 +44,11 @@ func outliveTheLeader(w *world, putBack bool) {
 	w.idle = false
 }
 
-// This is the assumption in docs/guide/guarantees.md: two machines of three have failed. It also shows
-// that the simulation would notice a loss in the stories below, each of which has only one of the failures.
-func TestAWriteIsLostIfItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory(t *testing.T) {
-	t.Parallel()
-	err := newWorld(usualPlan(3, 3), newDice(1), nil).play(func(w *world) {
-		w.startClients()
-		for _, n := range w.nodes {
-			n.start()
-		}
-		w.awaitHealth()
-		outliveTheLeader(w, true)
-	})
-	if err == nil || !strings.Contains(err.Error(), "two histories") {
-		t.Errorf("the simulation found %v", err)
-	}
+// Two machines of three have failed. That this fails also shows that the simulation
+// would notice a loss in the stories below, each of which has only one of the failures.
+func TestAWriteSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory(t *testing.T) {
+	known.Bug(t, "J14", "two histories")
+	tell(t, usualPlan(3, 3), func(w *world) { outliveTheLeader(w, true) })
 }
 
 func TestAWriteSurvivesThoughTheFollowerThatHadItIsPutBackWithItsMemory(t *testing.T) {

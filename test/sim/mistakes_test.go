@@ -32,6 +32,8 @@ type edit struct{ file, old, new string }
 // searchSeeds bounds the search for one mistake.
 const searchSeeds = 20_000
 
+const announceReadsRecords = `l.learnNodes(!a.checked, "", func(final bool, err error) {`
+
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
 	{name: "put before sealing", seed: 86, edits: []edit{
@@ -227,7 +229,7 @@ var mistakes = []mistake{
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
 		{"replication/protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
-		{"replication/protocol/announce.go", "listed = a.vouched && l.backed()", "listed = true"}}},
+		{"replication/protocol/announce.go", announceReadsRecords, "listed = true\nanswered()\n_ = (func(final bool, err error) {"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
 		{"replication/protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
 	{name: "an announcer takes no notice", story: "TestOfTwoWinnersOneServes", edits: []edit{
@@ -285,7 +287,7 @@ var mistakes = []mistake{
 		{"replication/protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"replication/protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
-		{"replication/protocol/announce.go", "listed = a.vouched && l.backed()", "listed = true"}}},
+		{"replication/protocol/announce.go", announceReadsRecords, "listed = true\nanswered()\n_ = (func(final bool, err error) {"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
 		{"format/head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
 		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},

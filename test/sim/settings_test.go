@@ -82,6 +82,24 @@ func TestOneNodeChangesNoSetting(t *testing.T) {
 	})
 }
 
+// A head of v0.2.0 has no settings but its replicas, and a recovery leaves it with no holder, like a new cluster's.
+func TestTheFirstNodeAfterARecoveryOfAnOlderFormatDoesNotSetTheReplicas(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.stopCleanly(w.nodes...)
+		recovered := w.head
+		recovered.Counter, recovered.Epoch = recovered.Counter+1, recovered.Epoch+1
+		recovered.Recovered, recovered.Holder, recovered.Keep = recovered.Epoch, head.Member{}, head.Keep{}
+		w.replaceHead(recovered)
+		w.beginEpoch(recovered.Epoch)
+		w.nodes[0].flags = &head.Settings{Replicas: 1, Periods: oddFlags.Periods}
+		w.nodes[0].start()
+		w.runFor(2 * second)
+		w.expect(w.holder() == w.nodes[0], "it has taken over")
+		w.expect(w.head.Replicas == 3, "the replicas are as they were")
+		w.forked = true // which ends the story here
+	})
+}
+
 func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates hours")

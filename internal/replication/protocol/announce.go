@@ -15,7 +15,6 @@ import (
 // An announcement is the state of that for one head.
 type announcement struct {
 	announced bool
-	vouched   bool // a quorum had not sealed the epoch when the head landed
 	checked   bool
 	checkAt   MonoTime // not before
 	splits    int      // checks in which one read was answered and the other was not
@@ -23,34 +22,29 @@ type announcement struct {
 
 // announce reports whether the head with that counter is announced, and sees to the reads.
 // A head that is in place may have been away while the record was put, and a rival may have
-// served meanwhile. So the records are read beside it, unless a quorum has vouched for it and still answers.
+// served meanwhile. So the records are read beside it.
 func (l *leader) announce(a *announcement, counter uint64) bool {
 	if a.announced || l.told.Counter < counter || l.now < a.checkAt {
 		return a.announced
 	}
 	a.checkAt = l.now + l.BucketTimeout
 	var (
-		inPlace *head.Head
-		listed  bool
-		answers int
-		// These are the outcomes of the read of the records, if there is one.
-		gotRecords, lacksRecords bool
+		inPlace    *head.Head
+		listed     bool
+		answers    int
+		gotRecords bool
 	)
 	answered := func() {
 		if answers++; answers == 2 {
-			a.checked, a.checkAt = true, l.now+l.pauseAfterCheck(a, gotRecords && inPlace == nil || lacksRecords && inPlace != nil)
+			a.checked, a.checkAt = true, l.now+l.pauseAfterCheck(a, gotRecords != (inPlace != nil))
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
-	if listed = a.vouched && l.backed(); listed {
+	l.learnNodes(!a.checked, "", func(final bool, err error) {
+		listed = final
+		gotRecords = err == nil
 		answered()
-	} else {
-		l.learnNodes(!a.checked, "", func(final bool, err error) {
-			listed = final
-			gotRecords, lacksRecords = err == nil, err != nil
-			answered()
-		})
-	}
+	})
 	l.readCheckedHead(false, func(v head.Version, usable bool) {
 		if usable {
 			l.learnHead(v) // which deposes this leader, unless the head is its own
@@ -189,7 +183,7 @@ func (l *leader) mayAdopt(n *landing) bool {
 	case l.announcesLater(&n.Head):
 		return true
 	case !n.telling:
-		n.telling, n.vouched = true, l.serving() && l.votersVouch(&pendingRead{probe: n.probe})
+		n.telling = true
 		l.recordNow()
 	}
 	return l.heard(&n.announcement, n.Counter)

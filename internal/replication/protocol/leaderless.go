@@ -109,7 +109,7 @@ func (m *Machine) chaseHead() {
 }
 
 func (m *Machine) eligible() bool {
-	return !m.restore.needed && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
+	return !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
 }
 
 // leaderLostAt returns since when this node has been without a leader, or 0.
@@ -130,6 +130,7 @@ func (m *Machine) leaderStatus() *LeaderStatus {
 
 func (m *Machine) receiveLeaderStatus(p *peer, s *LeaderStatus) {
 	m.observeEpoch(s.Epoch)
+	m.checkOwnEntries(s.Last)
 	p.stance, p.stanceUntil = *s, m.now+m.ProgressTimeout
 	if s.Resigned {
 		p.resigned = max(p.resigned, s.Epoch)
@@ -254,6 +255,8 @@ func (m *Machine) waitingFor() string {
 	switch {
 	case m.restore.needed:
 		return "this node's restore from the bucket"
+	case m.disowned():
+		return "the other voters to take over, since this node has forgotten a part of its epoch"
 	case m.tooSmall(m.Self):
 		return "a node with enough memory for the live data"
 	case m.put != nil || m.now > m.headReads.answered+2*m.BucketTimeout:

@@ -1,0 +1,52 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A machine that is put back with its memory has the same incarnation, and has forgotten what it did since. A leader
+// can find that out, since only it makes the entries and the heads of its epoch. It then has no say in closing
+// that epoch: its log may lack confirmed writes, and may have others in their place.
+
+// checkOwnEntries takes in where another node's log ends.
+func (m *Machine) checkOwnEntries(theirs entry.Position) {
+	author := m.led == m.epoch && m.log.last().Epoch == m.epoch
+	if author && theirs.Epoch == m.epoch && theirs.Index > m.log.base.Index && !m.log.contains(theirs) {
+		m.disown(m.epoch)
+	}
+}
+
+// checkOwnHead takes in a head that is newer than the one known.
+func (m *Machine) checkOwnHead(h *head.Head) {
+	if h.Holder == m.Self && h.Counter > m.counterPut {
+		m.disown(h.Epoch)
+	}
+}
+
+func (m *Machine) disown(epoch entry.Epoch) {
+	if m.forgotten >= epoch {
+		return
+	}
+	m.logger.Error("this process has done things that it does not remember; was its machine put back from a snapshot? The other voters must take over", "epoch", epoch)
+	if m.leader != nil {
+		m.leader.stepDown("it has forgotten a part of its epoch")
+	}
+	m.forgotten, m.vacancy = epoch, nil
+	m.dropAfter(m.settled)
+	m.disk.synced, m.disk.replace = 0, true // or the next process would offer those entries
+}
+
+// disowned reports whether this process must leave takeovers to the other voters. An entry of a later epoch follows all that it forgot.
+func (m *Machine) disowned() bool {
+	return m.forgotten != 0 && m.log.last().Epoch <= m.forgotten && len(m.head.Voters) > 1
+}
+
+// contradicts reports whether a would replace an entry of its own epoch, which may have been confirmed.
+func (m *Machine) contradicts(a *Append) bool {
+	return m.log.last().Epoch == a.Epoch && a.After.Index < m.log.last().Index && slices.ContainsFunc(a.Entries, func(e *entry.Entry) bool {
+		return e.Index <= m.log.last().Index && m.log.position(e.Index).Epoch == a.Epoch && !m.log.contains(e.Position)
+	})
+}

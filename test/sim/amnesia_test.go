@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// putLeaderBack has the leader commit entries with the help of so many followers, and puts its machine back, with its memory,
+// to where it began. Of the run that was undone nothing is left but what it told them. It stays paused and cut off until resume.
+func (w *world) putLeaderBack(told int) (old *node, resume func()) {
+	w.idle = true
+	w.runFor(3 * second)
+	w.afterRenewal()
+	w.runFor(100 * ms)
+	old, heal := w.holder(), w.isolate(w.holder())
+	image := old.process
+	image.pause()
+	last := image.replica.Status().Last
+	a := &protocol.Append{Epoch: last.Epoch, After: last, HearsYou: true, Accepting: true, Standing: w.follower().process.replica.Status().Standing}
+	for range 2 {
+		e := entry.Next(last, last.Epoch, w.newest().Stamp(), entry.Body{})
+		a.Entries, a.Committed, last = append(a.Entries, e), e.Index, e.Position
+	}
+	for _, n := range w.others(old)[:told] {
+		n.process.do(old.index, func() { n.process.replica.Receive(image.self, a) })
+	}
+	w.runFor(20 * ms)
+	w.expect(w.newest().Position() == last, "the entries have been shown")
+	return old, both(heal, image.resume)
+}
+
+// It makes other entries at once, and more of them.
+func TestALeaderThatIsPutBackWithItsMemoryGivesWayToItsFollowers(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, resume := w.putLeaderBack(2)
+		for range 5 {
+			w.probe(second, []*node{old})
+		}
+		resume()
+		w.awaitService(5*second, w.nodes...)
+		w.idle = false
+	})
+}
+
+// Its new process answers for its log, which must not outrank the followers'.
+func TestALeaderThatIsPutBackWithItsMemoryAndThenRestartedBringsNoEntriesBack(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, resume := w.putLeaderBack(2)
+		others := w.others(old)
+		heal := both(others[0].cutFromBucket(), others[1].cutFromBucket())
+		for range 5 {
+			w.probe(ms, []*node{old})
+		}
+		resume()
+		w.runFor(second)
+		old.kill()
+		old.start()
+		w.runFor(3 * second)
+		heal()
+		w.awaitService(w.config.Lease, w.nodes...)
+		w.idle = false
+	})
+}
+
+// The follower that lacks the entries could close the epoch with it, while the other is slow to answer.
+func TestALeaderThatIsPutBackWithItsMemorySealsNothing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, resume := w.putLeaderBack(1)
+		ahead := w.others(old)[0]
+		heal := both(w.cut([]*node{ahead}, w.others(old)[1:]), ahead.cutFromBucket())
+		resume()
+		w.runFor(3 * second)
+		heal()
+		w.awaitService(w.config.Lease, w.nodes...)
+		w.idle = false
+	})
+}
+
+// They have lost it meanwhile, and so acknowledge nothing. In the other case it hears nobody, but has put a head since.
+func TestALeaderThatIsPutBackWithItsMemoryDoesNotSucceedItself(t *testing.T) {
+	t.Parallel()
+	for _, byHead := range []bool{false, true} {
+		t.Run(fmt.Sprint(byHead), func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				old, resume := w.putLeaderBack(2)
+				others := w.others(old)
+				heal := both(others[0].cutFromBucket(), others[1].cutFromBucket())
+				if byHead {
+					renewed := w.head
+					renewed.Counter++
+					w.replaceHead(renewed)
+					heal = both(heal, w.isolate(old))
+				}
+				w.runFor(second)
+				resume()
+				served := w.probe(3*second, []*node{old})
+				w.runFor(3 * second)
+				w.expect(!slices.ContainsFunc(w.nodes, served), "nobody serves")
+				heal()
+				w.awaitService(w.config.Lease, w.nodes...)
+				w.idle = false
+			})
+		})
+	}
+}
+
+// To the leader it is as if it had been paused, and its followers had died.
+func TestALeaderThatIsPutBackWithItsMemoryAndCutOffConfirmsNothing(t *testing.T) {
+	known.Bug(t, "J14", "two histories|stale read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, resume := w.putLeaderBack(2)
+		for _, n := range w.others(old) {
+			n.cutFromBucket()
+		}
+		w.isolate(old)
+		resume()
+		w.probe(5*second, []*node{old})
+		w.runFor(5 * second)
+		w.forked = true
+	})
+}
