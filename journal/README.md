@@ -706,3 +706,32 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N50](bug-known-N50-a-rule-forbade-a-promised-limit.md) The rule `served` forbade what promise 9 allows
 - [store-D6](bug-store-D6-a-first-page-kept-no-view.md) A list's first page kept no view
 - [store-D7](bug-store-D7-reads-wait-behind-the-bucket.md) In an outage, reads that need no bucket waited behind those that do
+- [disks-1](bug-disks-1-a-saved-log-was-outgrown.md) `cairn recover` took a saved log for all that its node held, though the node had fetched more
+- [disks-2](bug-disks-2-a-full-disk-hid-the-hole.md) A start with a bad backlog file on a full disk hid the damage
+- [disks-3](bug-disks-3-a-backlog-was-never-saved-again.md) After a saved chunk was lost, `cairn recover` led to `--accept-loss`, though a node had every write
+- [disks-4](bug-disks-4-recover-did-not-wait-for-damaged-nodes.md) `cairn recover` went on while damaged nodes were still saving their pieces
+- [disks-5](bug-disks-5-a-node-left-and-was-then-counted.md) A node exited with 0, and the leader then confirmed a write on its acknowledgement
+- [known-J14](bug-known-J14-a-leader-put-back-with-its-memory.md) A leader that was put back with its memory used revisions twice
+- [known-J26](bug-known-J26-round-trips-of-two-seconds.md) Nodes with a round trip of over two seconds never connect
+- [known-N10](bug-known-N10-a-head-put-back-twice.md) A head that was put back twice within half a second gave two histories
+- [known-N11](bug-known-N11-two-winners-with-no-records.md) Two winners of one epoch both lead if the records are deleted with the head
+- [known-N13](bug-known-N13-a-rollback-with-the-records.md) A leader that was away went on from a head that was put back with the records
+- [known-N14, known-N15](bug-known-N14-a-disk-that-is-put-back.md) A disk that is trusted and put back loses its last writes
+- [known-N16](bug-known-N16-a-quorum-that-was-given-up.md) A quorum that `cairn recover` has given up goes on answering reads
+- [known-N25](bug-known-N25-a-leader-dies-as-an-outage-begins.md) No heir replaces a leader that dies as an outage begins
+- [known-N26](bug-known-N26-the-line-stays-shut.md) The line of succession stays shut if a voter dies as an outage begins
+- [known-N29](bug-known-N29-a-flood-over-slow-links.md) Under a flood over slow links, a leader drops its voters
+- [known-N36](bug-known-N36-memory-in-a-long-restore.md) A follower in a long restore passes its bound on memory
+- [known-N37](bug-known-N37-a-backlog-does-not-drain.md) A backlog is still on the disks a minute after the faults end
+- [known-N38](bug-known-N38-a-slow-restore-begins-again.md) A node was not ready a minute after the bucket had returned
+- [known-R1c](bug-known-R1c-one-more-put.md) A leader that was cut off puts the head once more, over an older one that was put back
+- [moves-8](bug-moves-8-an-emptied-backup-looked-healthy.md) A backup that was emptied under `--follow` looked healthy
+- [moves-9](bug-moves-9-a-lost-first-chunk.md) A backup's lost first chunk was not copied again
+- [outages-P2](bug-outages-P2-an-heir-that-was-away.md) An heir that was away for a lease serves nothing until the bucket is back
+- [replication-B1](bug-replication-B1-replicas-change-in-an-outage.md) A change of `--replicas` that falls due in an outage stops all writes
+- [replication-B4](bug-replication-B4-a-pause-early-in-an-outage.md) After a short pause early in an outage, two of three voters are no quorum
+- [stores-L1](bug-stores-L1-own-history-filled-the-disk.md) `cairn serve` filled its disk with its own history, for good
+- [tools-10](bug-tools-10-no-guest-after-a-clean-stop.md) A node that stopped cleanly as an outage began did not come back as a guest
+- [tools-4](bug-tools-4-the-last-copy-lacked-confirmed-writes.md) `last-copy-*.db` lacked confirmed writes that its node held
+- [tools-8](bug-tools-8-a-recovery-lets-one-flag-set-replicas.md) After `cairn recover` on a bucket of v0.2.0, the first node's flag set `--replicas`
+- [tools-9](bug-tools-9-recover-passed-over-a-guest.md) `cairn recover` passed over a guest that held confirmed writes
