@@ -208,6 +208,7 @@ func TestNoChangeStopsAPodWhileAnotherIsNotReady(t *testing.T) {
 		{`{"replicas": 3, "readyReplicas": 2}`, "nodes=3", true},
 		{`{"replicas": 3}`, "upgradeWhileNotReady=true", false},
 		{`{"replicas": 3}`, "updateStrategy=OnDelete", false},
+		{`{"replicas": 3}`, "updateStrategy=null", true}, // as with --reuse-values from a chart that lacked it
 	} {
 		api := kubernetesWith(`{"apiVersion": "apps/v1", "kind": "StatefulSet", "status": ` + c.status + `}`)
 		defer api.Close()

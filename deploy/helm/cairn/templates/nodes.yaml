@@ -1,5 +1,5 @@
 {{- /* With the policy Parallel, a rollout stops the last pod whatever state the others are in. */}}
-{{- if and (eq .Values.updateStrategy "RollingUpdate") (not .Values.upgradeWhileNotReady) }}
+{{- if and (ne .Values.updateStrategy "OnDelete") (not .Values.upgradeWhileNotReady) }}
 {{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace (include "cairn.name" .)) }}
 {{- $ready := int (dig "readyReplicas" 0 $status) }}
 {{- $all := int (dig "replicas" 0 $status) }}
@@ -16,7 +16,7 @@ spec:
   serviceName: {{ include "cairn.name" . }}
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
-  updateStrategy: {type: {{ .Values.updateStrategy }}}
+  updateStrategy: {type: {{ .Values.updateStrategy | default "RollingUpdate" }}}
   selector:
     matchLabels:
       {{- include "cairn.selector" . | nindent 6 }}
