@@ -9,7 +9,8 @@
 **Fix.** A plan that creates keys watches the prefix for deletions from the revision at which it found them missing. Before the first write, and after each, it waits until the watch has caught up.
 A key that was deleted meanwhile is left alone and named. If that happened while its own transaction was on the way, it is deleted again, unless someone has changed it since, and named. Either way the command fails.
 
-**What is left.** In that last case the old value shows for one round trip. etcd's API has no condition that would prevent it.
+**What is left.** In that last case the old value shows for one round trip. etcd's API has no condition that would prevent it, so it would take a new kind of compare.
+That is open: `TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldValue` is marked as expected to fail.
 
 **Cost.** One more round trip for each batch of 64 keys.
 

@@ -34,6 +34,25 @@ func pin(t *testing.T, pid int, cores *unix.CPUSet) {
 	}
 }
 
+// crowdACore keeps so many threads busy on one core until ctx ends, and returns that.
+func crowdACore(ctx context.Context, t *testing.T, tasks *sync.WaitGroup, threads int) *unix.CPUSet {
+	var allowed, core unix.CPUSet
+	must(t, unix.SchedGetaffinity(0, &allowed))
+	for i := 0; core.Count() == 0; i++ {
+		if allowed.IsSet(i) {
+			core.Set(i)
+		}
+	}
+	for range threads {
+		tasks.Go(func() {
+			runtime.LockOSThread() // and so the thread ends with it
+			for err := unix.SchedSetaffinity(0, &core); err == nil; err = ctx.Err() {
+			}
+		})
+	}
+	return &core
+}
+
 // Three nodes share one core with four busy threads. They carry a crowd of stock clients through
 // the leader's death, and must do as well with package client. Each client takes three descriptors.
 func TestACrowdOfClientsRecoversFromTheLeadersDeath(t *testing.T) {
@@ -71,22 +90,9 @@ func TestACrowdOfClientsRecoversFromTheLeadersDeath(t *testing.T) {
 		time.Sleep(2 * time.Millisecond)
 	}
 
-	var allowed, core unix.CPUSet
-	must(t, unix.SchedGetaffinity(0, &allowed))
-	for i := 0; core.Count() == 0; i++ {
-		if allowed.IsSet(i) {
-			core.Set(i)
-		}
-	}
-	for range 4 {
-		tasks.Go(func() {
-			runtime.LockOSThread() // and so the thread ends with it
-			for err := unix.SchedSetaffinity(0, &core); err == nil; err = ctx.Err() {
-			}
-		})
-	}
+	core := crowdACore(ctx, t, &tasks, 4)
 	for _, n := range c.Nodes() {
-		pin(t, n.PID(), &core)
+		pin(t, n.PID(), core)
 	}
 	measure := func(when string) (writes int64) {
 		written.Store(0)
@@ -101,7 +107,7 @@ func TestACrowdOfClientsRecoversFromTheLeadersDeath(t *testing.T) {
 	leader.Kill()
 	time.Sleep(4 * time.Second)
 	must(t, leader.Start())
-	pin(t, leader.PID(), &core)
+	pin(t, leader.PID(), core)
 	// The stock client is back at its rate within one window.
 	for i := range 6 {
 		if writes := measure(fmt.Sprint(time.Duration(i)*window, " after")); i >= 1 && writes < int64(crowd*window/every)*3/4 {

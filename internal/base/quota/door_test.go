@@ -3,6 +3,8 @@ package quota
 import (
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A stretch is some looks of a door, before each of which so many writes come, and up to so many are decided.
@@ -105,5 +107,38 @@ func TestAClientThatHasStoppedDoesNotMakeAnothersTurnAnOverload(t *testing.T) {
 			}
 		}
 		stretch{looks: 1, capacity: 1000}.play(d)
+	}
+}
+
+func TestAClientThatWritesAndNeverReadsGetsNoOtherRefused(t *testing.T) {
+	known.Bug(t, "N19", "the other client was refused")
+	const heavy, deafPerLook, capacity = 3000, 200, 1500
+	var unsent int64
+	var expiring [unsentTimeMax / lookInterval]int64
+	d := &Door{Unsent: func() int64 { return unsent }}
+	for look := range 150 {
+		due := &expiring[look%len(expiring)]
+		unsent, *due = unsent-*due, 0
+		for range deafPerLook {
+			if d.Enter(-unsent) {
+				d.Leave(true)
+				unsent, *due = unsent+1, *due+1
+			}
+		}
+		if _, refused := (stretch{looks: 1, loop: heavy, capacity: capacity}).play(d); refused > 0 {
+			t.Fatalf("the other client was refused %d times at look %d", refused, look)
+		}
+	}
+}
+
+func TestAnOverloadOfASlowClusterIsRefusedBeforeItsCallersGiveUp(t *testing.T) {
+	known.Bug(t, "N34", "a write that is let in waits")
+	const capacity, deadline = 100, 4 * time.Second
+	d := new(Door)
+	for range 100 {
+		stretch{looks: 1, offered: 2 * capacity, capacity: capacity}.play(d)
+		if wait := time.Duration(d.underWay.Load()) * lookInterval / capacity; wait > deadline {
+			t.Fatalf("a write that is let in waits %v", wait)
+		}
 	}
 }

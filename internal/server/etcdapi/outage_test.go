@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func putKeys(n *historytest.Node, prefix string, keys int, value string) int64 {
@@ -66,8 +68,7 @@ func TestAListThatNeedsNoBucketDoesNotWaitBehindThoseThatDo(t *testing.T) {
 	}
 }
 
-// beginList returns a node that has served the first page of a list of keys, which have all changed since, and the request for the rest.
-func beginList(t *testing.T) (*historytest.Node, fixture, *pb.RangeRequest) {
+func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) {
 	n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, KeysBytes: 16 << 20, Values: values.Options{MemoryBytes: 64 << 20}})
 	putKeys(n, "k", 200, strings.Repeat("o", 2000))
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
@@ -78,13 +79,31 @@ func beginList(t *testing.T) (*historytest.Node, fixture, *pb.RangeRequest) {
 		putKeys(n, "k", 200, strings.Repeat("n", 2000))
 		n.Flush()
 	}
-	return n, f, page
-}
-
-func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) {
-	n, f, page := beginList(t)
 	n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
 	if r, err := f.kv().Range(t.Context(), page); err != nil || len(r.Kvs) != 100 || r.Kvs[99].Value[0] != 'o' {
 		t.Errorf("it has %d keys: %v", len(r.GetKvs()), err)
+	}
+}
+
+func TestAListThatMovesToAnotherNodeDoesNotWaitForTheBucketAtMostPages(t *testing.T) {
+	known.Bug(t, "N27", "pages read the bucket")
+	const keys, pages = 2000, 20
+	n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, BlockBytes: 16 << 10, ReadAheadBytes: 256 << 10, Values: values.Options{MemoryBytes: 64 << 20}})
+	revision := putKeys(n, "k", keys, strings.Repeat("o", 2000))
+	for _, k := range rand.New(rand.NewPCG(1, 2)).Perm(keys) {
+		n.Put(fmt.Sprintf("k%04d", k), "new")
+	}
+	n.Restart()
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	slow, began := 0, n.Bucket.Reads.Load()
+	for page := range pages {
+		reads := n.Bucket.Reads.Load()
+		must(f.kv().Range(t.Context(), &pb.RangeRequest{Key: fmt.Appendf(nil, "k%04d", page*keys/pages), RangeEnd: []byte("l"), Limit: keys / pages, Revision: revision}))
+		if n.Bucket.Reads.Load() > reads {
+			slow++
+		}
+	}
+	if slow > pages/2 {
+		t.Errorf("%d of %d pages read the bucket, %d times in all", slow, pages, n.Bucket.Reads.Load()-began)
 	}
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // npm's client repeats any call that is Unavailable, and has no ids.
@@ -120,6 +121,12 @@ func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
 		t.Run(name, func(t *testing.T) { saveAcrossACompaction(t, 40, c.cache, c.Options) })
 	}
 	saveAcrossACompaction(t, 100, roomy, etcdapi.Options{Limits: littleMemory, Scratch: scratch(0)}) // only the cache has room
+}
+
+func TestASnapshotOutlivesACompactionThoughTheNodeHasNoRoomForIt(t *testing.T) {
+	known.Bug(t, "N39", "has been compacted")
+	full := &etcdsnap.Scratch{Dir: t.TempDir(), SpareBytes: func() (int64, error) { return 0, nil }}
+	saveAcrossACompaction(t, 100, values.Options{}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 32 << 20}, Scratch: full})
 }
 
 func saveAcrossACompaction(t *testing.T, keys int, cache values.Options, o etcdapi.Options) {

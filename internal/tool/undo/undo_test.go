@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/embed"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/undo"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func must[T any](v T, err error) T {
@@ -104,5 +105,28 @@ func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
 	}
 	if kvs := must(other.Get(ctx, "/", clientv3.WithPrefix())).Kvs; len(kvs) != 2 || string(kvs[0].Key) != "/a" || string(kvs[1].Key) != "/z" {
 		t.Errorf("it left %v", kvs)
+	}
+}
+
+func TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldValue(t *testing.T) {
+	known.Bug(t, "N9", "the old value showed")
+	ctx := t.Context()
+	other, address, source := start(t)
+	good := must(other.Put(ctx, "/key", "old")).Header.Revision
+	must(other.Delete(ctx, "/key"))
+	var deleted int64
+	live := overtaken(t, address, "/key", func() {
+		must(other.Put(ctx, "/key", "new"))
+		deleted = must(other.Delete(ctx, "/key")).Header.Revision
+	})
+	plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
+	defer plan.Close()
+	if plan.Apply(ctx, new(strings.Builder)) == nil {
+		t.Fatal("it did not say that the key had changed")
+	}
+	for revision := must(other.Get(ctx, "/key")).Header.Revision; revision > deleted; revision-- {
+		if kvs := must(other.Get(ctx, "/key", clientv3.WithRev(revision))).Kvs; len(kvs) > 0 {
+			t.Errorf("the old value showed at revision %d", revision)
+		}
 	}
 }
