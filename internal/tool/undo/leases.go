@@ -23,7 +23,7 @@ type leaseFate int
 const (
 	leaseLasts leaseFate = iota
 	leaseEnded
-	leaseUnknown // some lease has its id, but the bucket does not reach the present
+	leaseUnknown // some lease has its id, but the history since the moment is not all there
 )
 
 // judgeLeases finds out what has become of the leases of the keys to put back, and leaves out the keys of those that have ended.
@@ -59,8 +59,13 @@ func (p *Plan) followLeases(ctx context.Context) error {
 	if !slices.Contains(slices.Collect(maps.Values(p.leases)), leaseLasts) {
 		return nil
 	}
-	unproven := fmt.Errorf("the present is %w", archive.ErrNotRetained)
-	if !p.source.IsBackup {
+	var unproven error
+	switch {
+	case p.past.Source().Importing():
+		unproven = fmt.Errorf("the ends of etcd's leases are %w", archive.ErrNotRetained)
+	case p.source.IsBackup:
+		unproven = fmt.Errorf("the present is %w", archive.ErrNotRetained)
+	default:
 		unproven = reach.Present(ctx, p.source.Archive)
 	}
 	if unproven != nil && !errors.Is(unproven, archive.ErrNotRetained) {
@@ -79,7 +84,9 @@ func (p *Plan) followLeases(ctx context.Context) error {
 		}
 		p.leasesRead = r.Index
 		return err
-	}); err != nil {
+	}); archive.IsDamage(err) {
+		unproven = err
+	} else if err != nil {
 		return fmt.Errorf("read the history for leases that have ended: %w", err)
 	}
 	for id, fate := range p.leases {
@@ -101,7 +108,7 @@ func (a *applier) dropOutlived(ctx context.Context) error {
 	for _, c := range a.leased {
 		switch a.leases[c.lease()] {
 		case leaseUnknown:
-			return errors.New("the bucket is not shown to reach the present")
+			return errors.New("the bucket does not show the whole history up to the present")
 		case leaseEnded:
 			if _, err := a.write(ctx, []change{{key: c.key, seen: c.seen}}); err != nil {
 				return err

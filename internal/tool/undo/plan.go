@@ -231,7 +231,7 @@ func (p *Plan) obstacle(c change) string {
 	case p.leases[c.lease()] == leaseEnded:
 		return "without its lease"
 	case p.leases[c.lease()] == leaseUnknown:
-		return "its lease may have been granted anew since --bucket ends"
+		return "its lease may have been granted anew in history that --bucket lacks"
 	}
 	return ""
 }
