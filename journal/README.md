@@ -735,3 +735,17 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [tools-4](bug-tools-4-the-last-copy-lacked-confirmed-writes.md) `last-copy-*.db` lacked confirmed writes that its node held
 - [tools-8](bug-tools-8-a-recovery-lets-one-flag-set-replicas.md) After `cairn recover` on a bucket of v0.2.0, the first node's flag set `--replicas`
 - [tools-9](bug-tools-9-recover-passed-over-a-guest.md) `cairn recover` passed over a guest that held confirmed writes
+- [keys-3](bug-keys-3-undo-and-history-without-leases.md) `cairn undo` trusted history that cannot show a lease's end
+- [known-J17](bug-known-J17-memory-of-a-small-node.md) A small node may not fit its memory
+- [known-J22](bug-known-J22-slow-readers.md) A slow reader, a guesser or a greeting may hold others up
+- [known-N19](bug-known-N19-unread-responses.md) A client that writes and never reads gets others refused
+- [known-N20](bug-known-N20-callers-that-never-read.md) Callers that never read keep large responses waiting at a proxy
+- [known-N23](bug-known-N23-one-user-fills-the-quota.md) One user can fill the quota for everyone
+- [known-N27](bug-known-N27-a-list-that-moves.md) A long list that moves to another node reads the bucket for most pages
+- [known-N28](bug-known-N28-a-proxy-without-processor-time.md) A proxy that lacks processor time collapses in an overload
+- [known-N31](bug-known-N31-stalls-with-no-known-cause.md) Stalls with no known cause
+- [known-N32](bug-known-N32-an-old-read-that-hung.md) A read of an old revision once hung in an outage
+- [known-N34](bug-known-N34-calls-time-out-in-an-overload.md) In an overload, calls time out where they should be refused
+- [known-N35](bug-known-N35-watchers-behind-a-proxy.md) Watchers behind a proxy fall far behind in an overload
+- [known-N39](bug-known-N39-a-snapshot-with-no-room.md) A snapshot can fail as compacted on a node with no room
+- [stress-T1](bug-stress-T1-a-lease-with-very-long-keys.md) The end of a lease with very long keys takes a node past its memory
