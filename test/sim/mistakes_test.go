@@ -36,13 +36,13 @@ const announceReadsRecords = `l.learnNodes(!a.checked, "", func(final bool, err 
 
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
-	{name: "put before sealing", seed: 86, edits: []edit{
+	{name: "put before sealing", seed: 94, edits: []edit{
 		{"replication/protocol/takeover.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
-	{name: "one seal too few", seed: 248, edits: []edit{
+	{name: "one seal too few", seed: 519, edits: []edit{
 		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
-	{name: "no incarnations", seed: 120, edits: []edit{
+	{name: "no incarnations", seed: 153, edits: []edit{
 		{"replication/protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
-	{name: "a takeover changes the voters", seed: 1202, edits: []edit{
+	{name: "a takeover changes the voters", seed: 1345, edits: []edit{
 		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
@@ -56,7 +56,7 @@ var mistakes = []mistake{
 			next.Epoch, next.Holder,`}}},
 	{name: "serving before the opening entry is committed", seed: 41, edits: []edit{
 		{"replication/protocol/lead.go", "index < l.opening || ", ""}}},
-	{name: "the bucket does not win", seed: 2527, edits: []edit{
+	{name: "the bucket does not win", seed: 4144, edits: []edit{
 		{"replication/protocol/takeover.go", "if !m.holdsTip(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
@@ -67,12 +67,12 @@ var mistakes = []mistake{
 		{"replication/protocol/settings.go", "len(asked) == known", "len(asked) <= known"}}},
 	{name: "the first node after a stop sets the replicas", story: "TestOneNodeChangesNoSetting", edits: []edit{
 		{"replication/protocol/takeover.go", " && next.Holder == (head.Member{}) && next.Keep == (head.Keep{})", ""}}},
-	{name: "no phase with both voter sets", seed: 3342, edits: []edit{
+	{name: "no phase with both voter sets", seed: 3717, edits: []edit{
 		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
 		{"replication/protocol/readindex.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 4548, edits: []edit{
+	{name: "new voters need not hold the log", seed: 6114, edits: []edit{
 		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
-	{name: "rule c with only r answers", seed: 2375, edits: []edit{
+	{name: "rule c with only r answers", seed: 3499, edits: []edit{
 		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
@@ -84,16 +84,16 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
-	{name: "a lease timed from a retry", seed: 98, edits: []edit{
+	{name: "a lease timed from a retry", seed: 137, edits: []edit{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
-	{name: "an old leader adopts its successor's flushed tip", seed: 312, edits: []edit{
+	{name: "an old leader adopts its successor's flushed tip", seed: 375, edits: []edit{
 		{"replication/protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
 			m.leader.claimed.tip = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
-	{name: "a follower shows what it loaded from the bucket", seed: 353, edits: []edit{
+	{name: "a follower shows what it loaded from the bucket", seed: 360, edits: []edit{
 		{"replication/protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.publish(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
@@ -119,24 +119,24 @@ var mistakes = []mistake{
 		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
 		{"kv/store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
-	{name: "a key is attached to a lease that is gone", seed: 17, edits: []edit{
+	{name: "a key is attached to a lease that is gone", seed: 20, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 2341, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 2366, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
-	{name: "acknowledging before the sync", seed: 2448, edits: []edit{
+	{name: "acknowledging before the sync", seed: 2477, edits: []edit{
 		{"replication/protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 414, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 551, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 19, edits: []edit{
 		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
-	{name: "a repeat takes a new id", seed: 35, edits: []edit{
+	{name: "a repeat takes a new id", seed: 47, edits: []edit{
 		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
-	{name: "an unknown outcome is called a refusal", seed: 28, edits: []edit{
+	{name: "an unknown outcome is called a refusal", seed: 32, edits: []edit{
 		{"replication/replica/origin.go", "if c.attemptsInDoubt == 0 {", `if c.attemptsInDoubt == 0 || r.Route().Leader == "" {`}}},
 	{name: "a resolved request is not fenced", seed: 231, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
-	{name: "the key leases' clock runs fast", seed: 32, edits: []edit{
+	{name: "the key leases' clock runs fast", seed: 33, edits: []edit{
 		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replication/replica/decide.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
@@ -172,7 +172,7 @@ var mistakes = []mistake{
 		{"storage/archive/sweep.go", "case inDraft(h.Manifest, o.Name):", "case false:"}}},
 	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
-	{name: "the keeper deletes a chunk that is about to be named", seed: 38, edits: []edit{
+	{name: "the keeper deletes a chunk that is about to be named", seed: 40, edits: []edit{
 		{"storage/archive/sweep.go", "return o.Last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 18, edits: []edit{
 		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
@@ -180,7 +180,7 @@ var mistakes = []mistake{
 	// Those that review found in real clusters, and that the simulation could not then see.
 	{name: "a deletion of nothing is resolved as applied", seed: 142, edits: []edit{
 		{"kv/store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
-	{name: "the permit lasts the node's own leader timeout", seed: 8131, edits: []edit{
+	{name: "the permit lasts the node's own leader timeout", seed: 10174, edits: []edit{
 		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"replication/protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
@@ -238,7 +238,7 @@ var mistakes = []mistake{
 		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
-	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 295, edits: []edit{
+	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 495, edits: []edit{
 		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
 		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
@@ -342,11 +342,11 @@ var mistakes = []mistake{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 12, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
-	{name: "a chunk's name ignores what it omits", seed: 163, edits: []edit{
+	{name: "a chunk's name ignores what it omits", seed: 287, edits: []edit{
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 1218, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 4872, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 16021, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 16078, edits: []edit{
 		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replication/replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
