@@ -16,6 +16,9 @@ What they would gain is safety from a user of the same cluster who learns 128 ra
 
 **What is left to try.** The refusal, once `NewID` can ask a node for its caller's name, and with a release in which such ids only cause a warning.
 
+A second reader refuted the argument for `Resolve`: Bob need not be told "never". A node could refuse only the `Resolve` of a plain id of which it has no record, and no write would be refused.
+That ends promise 101 for such ids, and is left to try. The half about the same request stands.
+
 **What avoids it.** Name the sender in the id, as package `client` does when it can.
 
 **Tests.** `TestAStrangerDoesNotCallOffAWriteUnderAnIDThatNamesNobody` and `TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/server/etcdapi are marked.
