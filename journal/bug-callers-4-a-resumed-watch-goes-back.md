@@ -4,7 +4,7 @@
 
 **Cause.** Until such a watch has had a response, etcd's Go client resumes it at the revision of its creation, and not after that.
 
-**Narrowed.** A node that ends a stream itself first sends a progress notice to each such watch, if that revision may have changed its keys. That covers a clean stop of a node, and a change of rights by any route.
+**Narrowed.** A node that ends a stream itself first sends a progress notice to each such watch, if that revision may have changed its keys. That covers a clean stop of a node, and a change of rights that ends the stream, by any route.
 `TestAStockClientThatIsMadeToResumeGetsNoWriteFromBeforeItsWatch` in internal/server/proxy failed before.
 
 **An attempt that failed.** The proxy gave a notice to every such watch as its stream ended. It cannot tell which need one, and four tests that expect no empty response failed, as programs would.

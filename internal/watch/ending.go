@@ -67,6 +67,6 @@ func (s *Stream) FinalNotices() (notices []Response) {
 // wouldGoBack reports whether w's client may be given a change from before w began. etcd's Go client resumes a watch
 // from the present at the revision of its creation, and not after, until it has had another response. It needs the stream's lock.
 func (s *Stream) wouldGoBack(w *watcher) bool {
-	return s.HidesReasons && w.Start == 0 && !w.heard && w.told > entry.Origin.Revision &&
+	return s.GoClient && w.Start == 0 && !w.heard && w.told > entry.Origin.Revision &&
 		s.hub.history.NextChange(w.Range, w.told, skipKeysFree) == w.told
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
@@ -125,29 +123,5 @@ func TestTheAnswerToAProgressRequestReachesNoLaterWatch(t *testing.T) {
 		c.must(c.RequestProgress(r.t.Context()))
 		c.watch(Request{Range: prefix("c")})
 		c.expect("-1 progress 3", "3 created at 3")
-	})
-}
-
-func TestAWatchThatDamageHasEndedIsRefusedOnAnyStreamForAWhile(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
-		for range 3 {
-			r.Put("a", "")
-			r.Flush()
-		}
-		r.Lose(r.Chunks()[1])
-		refused := func(start int64) bool {
-			c := r.connect()
-			c.HidesReasons = true
-			c.watch(Request{Range: prefix("a"), Start: start})
-			time.Sleep(casualtyKept / 8)
-			synctest.Wait()
-			return c.got[0].Canceled
-		}
-		if got, want := []bool{refused(2), refused(3), refused(3), refused(4)}, []bool{false, true, true, false}; !slices.Equal(got, want) {
-			r.t.Errorf("refused: %v", got)
-		}
-		if settle(); refused(3) {
-			r.t.Error("the bucket is never read again")
-		}
 	})
 }

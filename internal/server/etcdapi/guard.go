@@ -66,15 +66,14 @@ func (g *watchGuard) check(keys entry.KeyRange) error {
 
 const errWatchForbidden = watch.Forbidden("cairn: this watch is no longer permitted: etcdserver: permission denied")
 
-// forOneWatch begins the error with which a stream ends, so that its client resumes it and is told of the watches that are refused.
-const forOneWatch = "cairn: a watch on this stream "
+const notPermitted = "cairn: a watch on this stream is no longer permitted: "
 
 func errNotPermitted(refusal auth.Refusal) error {
-	return status.Error(codes.Unavailable, forOneWatch+"is no longer permitted: "+status.Convert(refusal.Err()).Message())
+	return status.Error(codes.Unavailable, notPermitted+status.Convert(refusal.Err()).Message())
 }
 
-func isForOneWatch(err error) bool {
-	return strings.HasPrefix(status.Convert(err).Message(), forOneWatch)
+func isNotPermitted(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), notPermitted)
 }
 
 func (s *Server) recheckWatches() {

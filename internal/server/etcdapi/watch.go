@@ -39,7 +39,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
 	out.workarounds = workarounds.For(out.UserAgent())
 	stream.Shortcut, stream.HoldsAnswers = out, true
-	stream.Resumable, stream.HidesReasons = extension.IsResumable(ctx), workarounds.HidesReasons(ctx)
+	stream.Resumable, stream.GoClient = extension.IsResumable(ctx), workarounds.IsGoClient(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
@@ -55,7 +55,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
 	// A resumable stream has checkpoints. But the last may be behind a compaction, which matters if etcd's client must resume it.
-	if status.Code(err) == codes.Unavailable && out.Context().Err() == nil && (!stream.Resumable || isForOneWatch(err)) {
+	if status.Code(err) == codes.Unavailable && out.Context().Err() == nil && (!stream.Resumable || isNotPermitted(err)) {
 		for _, notice := range stream.FinalNotices() {
 			if out.send(&notice) != nil {
 				break
@@ -155,12 +155,9 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
 		// A proxy's caller may be one that would hide that.
-		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() && (!w.stream.Resumable || w.stream.HidesReasons) {
+		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() && (!w.stream.Resumable || w.stream.GoClient) {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
-	}
-	if r.Canceled && !r.Created && r.Reason != "" && w.stream.HidesReasons {
-		return status.Error(codes.Unavailable, forOneWatch+"cannot go on: "+r.Reason)
 	}
 	if r.Range != nil {
 		if err := w.guard.check(*r.Range); err != nil {

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -31,6 +32,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // watch opens a stream without the stock client, and asks for one watch on it.
@@ -253,7 +255,8 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 		t.Errorf("Python's stream goes on with %v, %v", r, err)
 	}
 
-	shared, _, _ := openWatch(t.Context(), dialFrom(t, 1, f.address), "b")
+	shared := f.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("b")})
+	must(shared.Recv())
 	if err := shared.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: doomed}}); err != nil {
 		t.Fatal(err)
 	}
@@ -264,6 +267,61 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 	revision := n.Put("b", "")
 	if r := must(shared.Recv()); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
 		t.Errorf("the other gets %v", r)
+	}
+}
+
+// besideAnother returns a stock client that has one sound watch, the chunk that its bucket has lost, and a way to put that back.
+func besideAnother(t *testing.T) (f fixture, n *historytest.Node, lost head.Chunk, sound clientv3.WatchChan, mend func()) {
+	n = historytest.Start(t, historytest.Options{RecentBytes: 1})
+	for range 4 {
+		n.Put("a", "")
+		n.Flush()
+	}
+	lost = n.Chunks()[1]
+	data, _, _ := n.Bucket.Get(t.Context(), objname.Chunk(lost))
+	n.Lose(lost)
+	f = serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History)}, etcdapi.Options{})
+	return f, n, lost, f.Watch(t.Context(), "b"), func() { must(n.Bucket.Put(t.Context(), objname.Chunk(lost), data, bucket.Condition{})) }
+}
+
+// endOf returns the revision after a watch's last event, and the error with which it ended.
+func endOf(t *testing.T, f fixture, from int64) (next int64, err error) {
+	next = from
+	for r := range f.Watch(t.Context(), "a", clientv3.WithRev(from)) {
+		for _, e := range r.Events {
+			if next++; e.Kv.ModRevision != next-1 {
+				t.Fatalf("got revision %d, and was owed %d", e.Kv.ModRevision, next-1)
+			}
+		}
+		err = r.Err()
+	}
+	return next, err
+}
+
+func TestAStockClientWithOtherWatchesIsToldOfDamageWhenItTriesAgain(t *testing.T) {
+	f, n, lost, sound, mend := besideAnother(t)
+	next, _ := endOf(t, f, 2)
+	if r := <-f.Watch(t.Context(), "a", clientv3.WithRev(lost.Last.Revision+1)); len(r.Events) == 0 {
+		t.Errorf("a watch from beyond the damage gets %v", r.Err())
+	}
+	if _, err := endOf(t, f, next); !strings.Contains(fmt.Sprint(err), objname.Chunk(lost)) {
+		t.Errorf("from revision %d: %v", next, err)
+	}
+	mend()
+	if r := <-f.Watch(t.Context(), "a", clientv3.WithRev(lost.Last.Revision)); len(r.Events) == 0 {
+		t.Errorf("once the chunk is back: %v", r.Err())
+	}
+	revision := n.Put("b", "")
+	if r := <-sound; len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		t.Errorf("the other watch gets %v", r.Err())
+	}
+}
+
+func TestAStockClientWithOtherWatchesIsToldWhyDamageHasEndedOne(t *testing.T) {
+	known.Bug(t, "J16", "closed with no error")
+	f, _, _, _, _ := besideAnother(t)
+	if _, err := endOf(t, f, 2); err == nil {
+		t.Error("its channel was closed with no error")
 	}
 }
 

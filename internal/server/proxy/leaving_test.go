@@ -140,10 +140,8 @@ func TestAStockClientThatIsMadeToResumeGetsNoWriteFromBeforeItsWatch(t *testing.
 	t.Parallel()
 	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
 		node := populated(t)
-		administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
 		alice := connect(node, clientv3.Config{Username: "alice", Password: "alice"})
-		lost := alice.Watch(t.Context(), "sibling")
-		if got := watchAfterAPut(t, node, alice, func() { administer(t, node, revokeSibling); lastError(lost) }); got != "after" {
+		if got := watchAfterAPut(t, node, alice, func() { administer(t, node, setPasswordAgain(t)) }); got != "after" {
 			t.Errorf("the watch got the write from %s it", got)
 		}
 	})

@@ -12,12 +12,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -25,9 +22,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
 var (
@@ -153,91 +147,6 @@ func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testin
 	if r, err := askFor(w); !r.GetCreated() || r.Canceled { // which is answered after all the watches that moved
 		t.Errorf("a new watch: %v, %v", r, err)
 	}
-}
-
-// byEachRoute runs a test with etcd's Go client at two nodes, through a proxy, and in package client.
-func byEachRoute(t *testing.T, test func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client)) {
-	for _, route := range []string{"nodes", "proxy", "package"} {
-		t.Run(route, func(t *testing.T) {
-			t.Parallel()
-			test(t, func(node *apitest.Node, config clientv3.Config) *clientv3.Client {
-				for range 2 {
-					_, address := node.Serve(t, node, etcdapi.Options{})
-					config.Endpoints = append(config.Endpoints, address)
-				}
-				switch config.Logger = zap.NewNop(); route {
-				case "proxy":
-					config.Endpoints = []string{start(t, proxy.Config{Endpoints: config.Endpoints})}
-				case "package":
-					config.DialOptions = client.DialOptions()
-				}
-				c, err := clientv3.New(config)
-				must(t, err)
-				t.Cleanup(func() { c.Close() })
-				return c
-			})
-		})
-	}
-}
-
-// lastError reads a watch to its end.
-func lastError(watch clientv3.WatchChan) (err error) {
-	for r := range watch {
-		err = r.Err()
-	}
-	return err
-}
-
-// It hides why a watch was canceled, but not why one was refused.
-func TestTheStockClientIsToldOfALostRightAndKeepsItsOtherWatches(t *testing.T) {
-	t.Parallel()
-	byEachRoute(t, loseARight)
-}
-
-func loseARight(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
-	node, ctx := populated(t), t.Context()
-	administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
-	alice := connect(node, clientv3.Config{Username: "alice", Password: "alice"})
-	kept, lost := alice.Watch(ctx, "key"), alice.Watch(ctx, "sibling")
-	administer(t, node, revokeSibling)
-	if err := lastError(lost); err == nil || !strings.Contains(err.Error(), "permission denied") {
-		t.Error("after the revocation:", err)
-	}
-	if r := <-alice.Watch(ctx, "sibling"); r.Err() == nil || !strings.Contains(r.Err().Error(), "permission denied") {
-		t.Errorf("the next attempt: %v", r.Err())
-	}
-	put, err := alice.Put(ctx, "key", "")
-	must(t, err)
-	r := <-kept
-	if r.IsProgressNotify() {
-		r = <-kept
-	}
-	if len(r.Events) != 1 || r.Events[0].Kv.ModRevision != put.Header.Revision {
-		t.Errorf("the other watch: %+v, %v", r, r.Err())
-	}
-}
-
-func TestTheStockClientIsToldOfDamageAndKeepsItsOtherWatches(t *testing.T) {
-	t.Parallel()
-	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
-		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
-		for range 4 {
-			n.Put("a", "")
-			n.Flush()
-		}
-		lost := n.Chunks()[1]
-		n.Lose(lost)
-		c := connect(apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History), clientv3.Config{})
-		sound := c.Watch(t.Context(), "b", clientv3.WithRev(n.Revision()+1))
-		for range 2 {
-			if err := lastError(c.Watch(t.Context(), "a", clientv3.WithRev(2))); err == nil || !strings.Contains(err.Error(), objname.Chunk(lost)) {
-				t.Error("the watch that needs the chunk:", err)
-			}
-		}
-		if revision, r := n.Put("b", ""), <-sound; len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
-			t.Errorf("the other watch: %+v, %v", r, r.Err())
-		}
-	})
 }
 
 // A script, or a node that lags, takes no time over it.

@@ -73,9 +73,8 @@ func (w Set) AfterRefusal(r *pb.WatchResponse) error {
 // ResumesAfterAnyError reports whether the client would hide why its stream ended, and ask again without end.
 func (w Set) ResumesAfterAnyError() bool { return w.library == npmEtcd3 }
 
-// HidesReasons reports whether a watch stream is from etcd's Go client, which alone gives its version. If one
-// watch is canceled, that client closes its channel with no error. It resumes a stream that ends, and shows why a watch is then refused.
-func HidesReasons(ctx context.Context) bool {
+// IsGoClient reports whether a call is from etcd's Go client, which alone gives its version.
+func IsGoClient(ctx context.Context) bool {
 	return len(incoming.Values(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
 }
 
