@@ -9,9 +9,8 @@
 Forgetting at once would have been wrong for a new key: the old file may be put back just as the leader names the new one. So a key that was offered and never used is kept for a minute.
 A head older than the newest one seen is not judged by its keys. Otherwise a head that was put back from before a change would be called a wrong key, and no node would halt and save its log.
 
-That first held only in memory. An independent test restarted the nodes between those steps, and they took the head. A node whose disk is under the file's first key therefore counts the others as replaced.
-A node with an empty disk cannot tell that head from one whose change has yet to begin, for as long as the old key is in its file.
+That holds only in memory: see [answers-4](bug-answers-4-a-restart-follows-an-edited-head.md).
 
-**Cost.** A running node takes no writes under such a head, and says that it waits for the bucket. One that starts says why it cannot. A stream that is older than the new key is dialled again when the old key goes.
+**Cost.** A running node takes no writes under such a head, and says that it waits for the bucket. A stream that is older than the new key is dialled again when the old key goes.
 
-**Tests.** `TestNoHeadBringsBackAKeyThatTheOperatorHasDoneWith`, `TestAfterARestartTheDiskShowsWhetherAHeadGoesBackToAnOldKey`, `TestAPeerIsShutOutOnceTheOnlyKeyThatItHasIsDropped`.
+**Tests.** `TestNoHeadBringsBackAKeyThatTheOperatorHasDoneWith`, `TestAPeerIsShutOutOnceTheOnlyKeyThatItHasIsDropped`.

@@ -29,6 +29,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const keyFlag = "--encryption-key-file"
@@ -349,15 +350,8 @@ func TestAHeadFromBeforeAChangeOfTheKeyIsCalledRolledBackAndCostsNoWrite(t *test
 	keyFile := crypttest.File(t, "old")
 	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
 	n := s.Nodes()[0]
-	s.writeSome("early")
-	old := s.readHead()
-	crypttest.Write(t, keyFile, "new", "old")
-	newKey := crypttest.Ring(t, "new").Needed()
-	_, err := s.AwaitHead(s.ctx, "the old key to be retired", func(h head.Head) bool { return slices.Equal(h.Encryption, newKey) })
-	s.must(err)
+	old := s.changeKey(keyFile)
 	crypttest.Write(t, keyFile, "new")
-	s.writeSome("late")
-	s.must(n.Stop(s.ctx))
 
 	s.replaceHead(old)
 	s.requireNoStart(n, head.RolledBack)
@@ -367,6 +361,52 @@ func TestAHeadFromBeforeAChangeOfTheKeyIsCalledRolledBackAndCostsNoWrite(t *test
 	s.recover()
 	s.must(n.Start())
 	s.requireAllKept()
+}
+
+// changeKey stops the scene's one node after a change from "old" to "new", with both still in the file. It returns a head from before.
+func (s *lossScene) changeKey(keyFile string) (old []byte) {
+	s.writeSome("early")
+	old = s.readHead()
+	crypttest.Write(s.t, keyFile, "new", "old")
+	newKey := crypttest.Ring(s.t, "new").Needed()
+	_, err := s.AwaitHead(s.ctx, "the old key to be retired", func(h head.Head) bool { return slices.Equal(h.Encryption, newKey) })
+	s.must(err)
+	s.writeSome("late")
+	s.must(s.Nodes()[0].Stop(s.ctx))
+	return old
+}
+
+func TestANodeThatStillHasTheOldKeySavesItsLogUnderAHeadFromBeforeTheChange(t *testing.T) {
+	t.Parallel()
+	keyFile := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
+	n := s.Nodes()[0]
+	s.replaceHead(s.changeKey(keyFile))
+	s.requireNoStart(n, head.RolledBack)
+	s.must(mustMention(n.Log(), "has saved its log"))
+	s.recover()
+	s.must(n.Start())
+	s.requireAllKept()
+}
+
+func TestANodeThatRestartsDoesNotFollowAHeadThatWasEditedToNameTheOldKey(t *testing.T) {
+	known.Bug(t, "answers-4", "it has taken that head")
+	keyFile := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
+	s.changeKey(keyFile)
+	edited, err := head.Decode(s.readHead())
+	s.must(err)
+	edited.Counter, edited.Encryption = edited.Counter+1, crypttest.Ring(t, "old").Needed()
+	s.replaceHead(edited.Encode())
+	n := s.Nodes()[0]
+	s.must(n.Start())
+	s.must(cluster.Await(s.ctx, "the node to take the head or refuse it", func(context.Context) error {
+		if now, err := head.Decode(s.readHead()); err == nil && now.Counter > edited.Counter {
+			t.Error("it has taken that head")
+			return nil
+		}
+		return mustMention(n.Log(), "goes back to the key")
+	}))
 }
 
 func TestTheEntriesThatNoClientAsksForHaveSaltsToo(t *testing.T) {

@@ -182,12 +182,13 @@ func TestNoHeadBringsBackAKeyThatTheOperatorHasDoneWith(t *testing.T) {
 	})
 }
 
-func TestAfterARestartTheDiskShowsWhetherAHeadGoesBackToAnOldKey(t *testing.T) {
-	for disk, want := range map[string]error{"old": nil, "new": crypt.ErrWrongKey} {
-		r := crypttest.Ring(t, "new", "old")
-		r.Assume(id(t, disk))
-		if err := r.Follow(&head.Head{Cluster: 7, Counter: 9, Manifest: head.Manifest{Encryption: []crypt.ID{id(t, "old")}}}); !errors.Is(err, want) {
-			t.Errorf("with a disk under the %s key: %v", disk, err)
+// The head may have been put back, and the node must save its log. Or the disk may be from before a change.
+func TestANodeThatStartsReadsAHeadUnderAnyKeyOfItsFile(t *testing.T) {
+	for _, keys := range [][2]string{{"first", "second"}, {"second", "first"}} {
+		r := crypttest.Ring(t, "first", "second")
+		r.Assume(id(t, keys[0]))
+		if err := r.Follow(&head.Head{Cluster: 7, Counter: 9, Manifest: head.Manifest{Encryption: []crypt.ID{id(t, keys[1])}}}); err != nil {
+			t.Errorf("with a disk under the %s key: %v", keys[0], err)
 		}
 	}
 }

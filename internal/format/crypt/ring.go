@@ -208,9 +208,9 @@ func (r *Ring) follow(h *head.Head) error {
 	if first == r.offered {
 		r.offered = ID{}
 	}
-	others := slices.Concat(r.replaced, h.Encryption)
+	others := h.Encryption
 	if r.cluster != 0 {
-		others = append(others, r.needed...)
+		others = slices.Concat(r.replaced, r.needed, others)
 	}
 	r.replaced = nil
 	for _, id := range others {
@@ -224,7 +224,6 @@ func (r *Ring) follow(h *head.Head) error {
 }
 
 // Assume stands in for a head until there is one. Those of the file's keys that are among found count as needed, if any are.
-// If the file's first is among them, the change to it has been made, and the rest have been replaced.
 func (r *Ring) Assume(found ...ID) {
 	if r == nil {
 		return
@@ -233,11 +232,6 @@ func (r *Ring) Assume(found ...ID) {
 	defer r.mu.Unlock()
 	if ids := slices.DeleteFunc(slices.Clone(r.inFile), func(id ID) bool { return !slices.Contains(found, id) }); len(ids) > 0 {
 		r.needed = ids
-	}
-	for _, id := range r.inFile {
-		if slices.Contains(found, r.inFile[0]) && !slices.Contains(found, id) {
-			r.replaced = append(r.replaced, id)
-		}
 	}
 }
 
