@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 var (
@@ -105,6 +106,9 @@ func Adopt(ctx context.Context, a *archive.Archive, o AdoptOptions) (Adoption, e
 			return Adoption{}, err
 		}
 		if err := o.Verify(); err != nil {
+			return Adoption{}, err
+		}
+		if err := revisions.Reclaim(ctx, a, func(url string) bool { return locationOf(url) == s.move().To }); err != nil {
 			return Adoption{}, err
 		}
 	}

@@ -37,7 +37,7 @@ func (p places) open(url string) *archive.Archive {
 		if p[url] == nil {
 			return nil, bucket.ErrNoBucket
 		}
-		return reached{repeatedPuts{p[url]}, url}, nil
+		return reached{&repeatedPuts{Bucket: p[url]}, url}, nil
 	}
 	return Reopen(openAt(p[url], url), func(o *archive.Options) { o.Open = open })
 }
@@ -376,5 +376,70 @@ func TestAFamilyKeepsOneLedgerThroughMovesAndTheirUndoing(t *testing.T) {
 			}
 			end = Must(revisions.GivenOut(t.Context(), to))
 		}
+	}
+}
+
+// drill restores the cluster at url, which has reached that revision, and returns the restore's block.
+func (p places) drill(h *home, url string, revision int64) head.Block {
+	to := openAt(h.newStore(), "s3://bucket/drill")
+	start := Must(revisions.JumpForFork(h.Context(), p.open(url), to, revision)).JumpTo
+	return head.Block{Start: start, End: Must(revisions.GivenOut(h.Context(), to))}
+}
+
+func (p places) ledger(t *testing.T, url string) *head.Ledger {
+	t.Helper()
+	data, _, err := p[url].Get(t.Context(), objname.Ledger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return new(Must(head.DecodeLedger(data)))
+}
+
+func TestACopyThatLacksTheLedgerOrHasAnOldOneGetsTheOriginals(t *testing.T) {
+	for _, hasOld := range []bool{false, true} {
+		h := newHome(t)
+		p := h.withCopies()
+		if p.drill(h, homeURL, 1); hasOld {
+			p = h.withCopies()
+		}
+		last := p.drill(h, homeURL, 1)
+		Must(adopt(p.open(besideURL), AdoptOptions{}))
+		if l := p.ledger(t, besideURL); !l.IsHome() || l.Family != p.ledger(t, homeURL).Family || l.Next < last.End {
+			t.Errorf("after %v: %+v", last, l)
+		}
+	}
+}
+
+func TestAClusterThatComesBackFromALostHomeTakesUpItsLedgerFarAhead(t *testing.T) {
+	h := newHome(t)
+	p := h.withCopies()
+	p.drill(h, homeURL, 1)
+	family := p.ledger(t, homeURL).Family
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: homeURL}))
+	unseen := p.drill(h, elsewhereURL, 1)
+	delete(p, elsewhereURL)
+	Must(adopt(p.open(homeURL), AdoptOptions{AssumeNoOriginal: true}))
+	if l := p.ledger(t, homeURL); !l.IsHome() || l.Family != family || l.Next < unseen.End {
+		t.Errorf("after %v: %+v", unseen, l)
+	}
+}
+
+func TestAClusterInAPrefixThatTheFamilysLedgerHasLeftMovesWithoutIt(t *testing.T) {
+	const familyURL = "s3://bucket/family"
+	h := newHome(t)
+	left := head.Ledger{Family: 1, MovedTo: familyURL, Next: 2, Own: []head.Block{{Start: 1, End: 2}}}
+	Must(h.store.Put(t.Context(), objname.Ledger, left.Encode(), bucket.Condition{}))
+	p := h.withCopies()
+	for _, move := range []struct {
+		to string
+		AdoptOptions
+	}{{besideURL, AdoptOptions{}}, {homeURL, AdoptOptions{AssumeNoOriginal: true}}} {
+		Must(adopt(p.open(move.to), move.AdoptOptions))
+		for url := range p {
+			if l := p.ledger(t, url); l.MovedTo != familyURL {
+				t.Errorf("after the move to %s, %s has %+v", move.to, url, l)
+			}
+		}
+		delete(p, besideURL)
 	}
 }

@@ -42,7 +42,7 @@ func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node stri
 // mayBeNeeded reports whether a takeover or a recovery may have to hear that node, which has its disk.
 // No leader would then come to show it its endpoint, and if it waited it would be given up for dead.
 func mayBeNeeded(ctx context.Context, a *archive.Archive, h *head.Head, node string) (bool, error) {
-	if node == "" {
+	if node == "" || h.Released && len(h.Voters) == 0 { // the bucket then has all that was confirmed
 		return false, nil
 	}
 	record, err := a.ReadNode(ctx, h.Cluster, node)

@@ -116,6 +116,21 @@ func TestANodeWhoseDiskMayBeNeededIsAdmittedThoughNobodyLeads(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasCrashedIsNotAdmittedAtACloneOfAClusterThatHasStoppedSince(t *testing.T) {
+	h := newHome(t)
+	original := openAt(h.store, homeURL)
+	var crashed head.Node
+	crashed.Name, crashed.Seen.Cluster = "b", homeCluster
+	h.check(original.PutNode(t.Context(), crashed))
+	amend(original, release)
+	clone := openAt(h.store.Clone(), elsewhereURL)
+	for _, node := range []string{"b", "one with no record"} {
+		if _, err := Admit(t.Context(), clone, new(Must(clone.CurrentHead(t.Context())).Head), node); !errors.Is(err, ErrCopy) {
+			t.Errorf("%s: %v", node, err)
+		}
+	}
+}
+
 // The leader's puts reach the replica, and the node's would not reach the leader.
 func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
 	known.Bug(t, "moves-6", "it is admitted")

@@ -40,8 +40,10 @@ func identityName(cluster uint64) string {
 }
 
 // location leaves out the URL's parameters, since nodes may reach one bucket by different endpoints.
-func location(a *archive.Archive) string {
-	u, err := url.Parse(a.Options().URL)
+func location(a *archive.Archive) string { return locationOf(a.Options().URL) }
+
+func locationOf(bucketURL string) string {
+	u, err := url.Parse(bucketURL)
 	if err != nil {
 		return "" // no backend opens such a URL
 	}

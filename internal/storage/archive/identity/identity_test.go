@@ -156,10 +156,14 @@ func TestACopyThatWasCutOffAfterItsHeadIsRefused(t *testing.T) {
 }
 
 // repeatedPuts sends each put twice, as a network does that loses the first answer.
-type repeatedPuts struct{ bucket.Bucket }
+// A ledger's writer starts again until it has heard of a success, so there it is every other put.
+type repeatedPuts struct {
+	bucket.Bucket
+	ledgerPuts atomic.Int64
+}
 
-func (b repeatedPuts) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
-	if name != objname.Ledger { // whose writer starts again until it has heard of a success
+func (b *repeatedPuts) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	if name != objname.Ledger || b.ledgerPuts.Add(1)%2 == 1 {
 		_, _ = b.Bucket.Put(ctx, name, data, cond)
 	}
 	return b.Bucket.Put(ctx, name, data, cond)
@@ -174,7 +178,7 @@ func TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated(t *tes
 		var nodes sync.WaitGroup
 		for i := range ids {
 			nodes.Go(func() {
-				ids[i], failures[i] = Ensure(t.Context(), openAt(repeatedPuts{store}, homeURL), homeCluster)
+				ids[i], failures[i] = Ensure(t.Context(), openAt(&repeatedPuts{Bucket: store}, homeURL), homeCluster)
 			})
 		}
 		nodes.Wait()

@@ -149,13 +149,15 @@ func claimAtHome(ctx context.Context, a *archive.Archive, url string, l *head.Le
 // Move takes a cluster's ledger to its new home. If it is the family's, the old one sends the restores on, or both would give out the same blocks.
 func Move(ctx context.Context, from, to *archive.Archive) error {
 	var old head.Ledger
+	there := to.Options().URL
 	err := updateLedger(ctx, from, from.Bucket(), func(l *head.Ledger) error {
-		if old = *l; l.Family == 0 {
+		if l.Family == 0 {
 			return errHomeGone
 		}
-		if l.Home == "" {
-			l.MovedTo = to.Options().URL
+		if l.IsHome() {
+			l.MovedTo = there
 		}
+		old = *l
 		return nil
 	})
 	if errors.Is(err, errHomeGone) {
@@ -167,9 +169,29 @@ func Move(ctx context.Context, from, to *archive.Archive) error {
 		if l.Family == 0 {
 			*l = old
 		}
-		l.Next, l.MovedTo = max(l.Next, old.Next), ""
+		if l.Next = max(l.Next, old.Next); old.MovedTo == there {
+			l.MovedTo = ""
+		}
 		return nil
 	})
+}
+
+// Reclaim makes a ledger its family's again, if it had moved to a prefix that has been given up.
+// Nobody can tell what was given out there, so it goes on from far beyond.
+func Reclaim(ctx context.Context, a *archive.Archive, isGivenUp func(url string) bool) error {
+	errNotThere := errors.New("the ledger has not moved there")
+	err := updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
+		if l.MovedTo == "" || !isGivenUp(l.MovedTo) {
+			return errNotThere
+		}
+		a.Options().Logger.Warn("the ledger of revisions is taken back from a prefix that is out of reach; "+byChance, "prefix", l.MovedTo)
+		l.Next, l.MovedTo = unclaimed(l.Next), ""
+		return nil
+	})
+	if errors.Is(err, errNotThere) {
+		return nil
+	}
+	return err
 }
 
 // The ledger is not authenticated, and whatever address it names would be sent this process's credentials for the store.
