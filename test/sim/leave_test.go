@@ -35,6 +35,25 @@ func TestALearnerThatHasLostItsLeaderLeavesOnlyOnceTheBucketHasItsLog(t *testing
 	})
 }
 
+// It saves no log, so only its leaving notes that.
+func TestALearnerThatIsDismissedSaysWhatItHoldsBeyondTheBucket(t *testing.T) {
+	tell(t, usualPlan(4, 3), func(w *world) {
+		w.runFor(3 * second)
+		_, learner := w.votersAndLearner()
+		heal := w.holder().cutFromBucket()
+		w.runFor(2 * second)
+		p := learner.process
+		held := p.replica.Status().Last
+		w.expect(held.Index > w.head.Tip.Index, "the learner has entries that the bucket lacks")
+		w.stopCleanly(learner)
+		w.expect(p.replica.Left(), "it has left")
+		record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, learner.name)
+		w.expect(err == nil && record.Holds.Compare(held) >= 0, "its record says where its log ends")
+		heal()
+		learner.start()
+	})
+}
+
 func init() {
 	const story = "TestALearnerThatHasLostItsLeaderLeavesOnly"
 	mistakes = append(mistakes,
@@ -44,7 +63,7 @@ func init() {
 			{"replication/protocol/stepdown.go", "v != nil && (", "v != nil && (len(m.head.Voters) == 0 || "}}},
 		mistake{name: "a node saves its log only once", story: "TestANodeSavesItsLogAgain", edits: []edit{
 			{"replication/protocol/savelog.go", "s.saved && s.last == m.log.last() ||", "s.saved ||"}}},
-		mistake{name: "a node leaves without saying what it holds", story: story, edits: []edit{
+		mistake{name: "a node leaves without saying what it holds", story: "TestALearnerThatIsDismissedSays", edits: []edit{
 			{"replication/protocol/stepdown.go", "true, m.holdsThrough()", "true, entry.Position{}"}}})
 }
 
