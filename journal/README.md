@@ -649,7 +649,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [clients-E8](bug-clients-E8-a-clean-stop-ends-quiet-watches.md) A clean restart ended stock clients' quiet watches as compacted
 - [known-F51](bug-known-F51-a-stranger-stops-a-write.md) Another user can stop a write whose request id names nobody (open)
 - [known-F93](bug-known-F93-a-compaction-ends-a-watch-in-replay.md) A quiet watch was ended by a compaction that came while it was in replay
-- [known-J16](bug-known-J16-a-channel-is-closed-with-no-error.md) etcd's Go client closed a watch's channel with no error
 - [record-A11](bug-record-A11-a-quiet-watch-ends-when-its-node-restores.md) A quiet watch ended as compacted when its node caught up from the bucket
 - [record-A7](bug-record-A7-a-filtered-watch-ends-as-compacted.md) A filtered watch ended as compacted, though it was owed nothing
 - [store-D4](bug-store-D4-progress-reaches-a-later-watch.md) The answer to a progress request reached a watch that was made after it
@@ -749,3 +748,11 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N35](bug-known-N35-watchers-behind-a-proxy.md) Watchers behind a proxy fall far behind in an overload
 - [known-N39](bug-known-N39-a-snapshot-with-no-room.md) A snapshot can fail as compacted on a node with no room
 - [stress-T1](bug-stress-T1-a-lease-with-very-long-keys.md) The end of a lease with very long keys takes a node past its memory
+- [answers-4](bug-answers-4-a-restart-follows-an-edited-head.md) A node that restarts follows a head that was edited to name the old key
+- [heads-1](bug-heads-1-nospace-does-not-clear.md) A single node's `NOSPACE` may not clear until its disk has more room (open)
+- [keys-1](bug-keys-1-a-dead-node-opens-a-clone.md) A node that had been killed opened a clone of a cluster that had stopped cleanly
+- [keys-2](bug-keys-2-after-a-change-of-key-nodes-save-no-log.md) Under a head from before a change of key, nodes that started saved no log
+- [keys-4](bug-keys-4-a-move-of-a-reused-prefix-splits-the-ledger.md) A move out of a prefix that was used again gave a family's ledger two homes
+- [keys-5](bug-keys-5-back-from-a-failed-move-the-ledger-stays-away.md) Back from a move whose new store had failed, restores and recoveries were refused
+- [known-J16](bug-known-J16-a-channel-is-closed-with-no-error.md) etcd's Go client closes a watch's channel with no error (open)
+- [streams-1](bug-streams-1-one-watch-ends-the-others.md) Telling etcd's Go client why one watch had ended harmed its others

@@ -76,3 +76,27 @@ func TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled(t 
 		return err
 	}))
 }
+
+func TestASingleNodeTakesPutsAgainOnceItsHistoryHasAgedOut(t *testing.T) {
+	known.SlowBug(t, "heads-1", "waiting for a put once the history is old")
+	tr, n := beginSingle(t)
+	n.Flags = append(n.Flags, "--retention", "5s", "--restore-period", "5s", "--delete-grace", "2s")
+	tr.must(errors.Join(os.WriteFile(filepath.Join(n.DataDir, "ballast"), make([]byte, 200<<20), 0o600), n.Start(), n.AwaitReady(tr.patience())))
+	client, value := clustertest.Client(t, n.ClientAddress), make([]byte, 250<<10)
+	var err error
+	for i := 0; err == nil && i < 4000; i++ {
+		rand.Read(value)
+		_, err = client.Put(tr.patience(), "key", string(value))
+	}
+	if err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
+		t.Fatal(err)
+	}
+	_, err = client.Delete(tr.patience(), "key")
+	tr.must(err)
+	ctx, cancel := context.WithTimeout(tr.patience(), 40*time.Second)
+	defer cancel()
+	tr.must(cluster.Await(ctx, "a put once the history is old", func(ctx context.Context) error {
+		_, err := client.Put(ctx, "key", "")
+		return err
+	}))
+}
