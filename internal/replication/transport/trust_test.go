@@ -87,6 +87,9 @@ func TestNothingIsDeliveredFromWhoeverDoesNotBelong(t *testing.T) {
 
 // dialOnce reports why a cannot open a stream to whoever listens as to.
 func dialOnce(t *testing.T, a, to *node) error {
+	// Once greeted, each end dials back, and a's own stream would replace this one before its welcome.
+	a.Transport.mu.Lock()
+	defer a.Transport.mu.Unlock()
 	conn := must(net.Dial("tcp", to.Address))
 	defer conn.Close()
 	_, err := a.greet(t.Context(), tls.Client(conn, a.config.Credentials.tls), to.Name)
