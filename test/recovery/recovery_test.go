@@ -197,10 +197,15 @@ func (s *scene) verify() {
 func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s := start(t)
 	events := s.watch(s.survivor)
-	// Many blocks of a saved log.
+	flushed := func() int64 {
+		h, err := s.Head(s.ctx)
+		s.must(err)
+		return h.Tip.Revision
+	}
+	// Many blocks of a saved log. A leader flushes a write whose quorum is late, and the count then starts again.
 	want := []string{"flushed"}
 	var last int64
-	for i := range 12 {
+	for i := 0; last < flushed()+12; i++ {
 		want = append(want, fmt.Sprintf("tail-%02d", i))
 		last = s.put(s.survivor, want[i+1], strings.Repeat("x", 1<<20))
 	}
@@ -209,7 +214,7 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s.other.Kill()
 
 	s.requireRefusal("not confirmed", "no\n", assumeStopped, giveUp(s.leader, s.other))
-	s.recoverWithout(s.Others(s.survivor), "the bucket reaches revision 2,", fmt.Sprintf("through revision %d,", last),
+	s.recoverWithout(s.Others(s.survivor), fmt.Sprintf("the bucket reaches revision %d,", flushed()), fmt.Sprintf("through revision %d,", last),
 		s.leader.Name+" is given up", s.other.Name+" is given up", s.survivor.Name+" saved its log")
 	s.requireKeys(s.survivor, want...)
 	if revision := s.put(s.survivor, "new", ""); revision < last+1e9 {
