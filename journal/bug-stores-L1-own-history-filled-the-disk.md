@@ -11,6 +11,9 @@ It then refuses every put and grant with `NOSPACE`, and takes deletions. Cached 
 
 **Cost.** The live data of such a node can take about a third of the disk, less its history. Data that compresses well is counted at its full size.
 
-**Left.** A disk that something else fills to the last block still takes no head. The node waits until there is room: `TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled` is marked.
+[heads-1](bug-heads-1-nospace-does-not-clear.md) came of this fix, and changed the reserve.
 
-**Test.** `TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk` in test/faults.
+**A disk that something else has filled** took no head either. The node now keeps a file of 16 MiB, and cuts it to half when it starts on a full disk. To serve without putting a head would have changed the protocol.
+A running node does not cut it: whatever is filling the disk would take it all, and leave nothing for a start. A program that takes each free block at once can still be quicker than the starting node.
+
+**Test.** `TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk` and `TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled` in test/faults.

@@ -76,6 +76,7 @@ func (c *Config) useOwnBucket() (err error) {
 		return fmt.Errorf("no --bucket was given, and --data-dir %s has no store. Check both, and that the directory's volume is mounted. "+
 			"For a new, empty store there, start once with --init-if-empty, or make the directory and run `cairn init --bucket %s`", c.DataDir, c.Bucket)
 	}
+	useHeadroom(c.DataDir)
 	return nil
 }
 

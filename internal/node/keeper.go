@@ -40,6 +40,9 @@ func (m *member) updateMaintainer() {
 	var ctx context.Context
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
 	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
+	if m.Protocol.Lock.HasBucket {
+		k.FitIn(m.ownRoom)
+	}
 	m.tasks.Go(func() { m.keepToBlocks(ctx) })
 	rotator := &holder{m, epoch, m.head.Load()}
 	m.tasks.Go(func() { rotator.rotateKeys(ctx) })

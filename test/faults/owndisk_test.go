@@ -8,14 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const singleDiskBytes = 512 << 20
@@ -58,45 +57,60 @@ func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
 	tr.must(cluster.Await(tr.patience(), "a put once there is room", func(ctx context.Context) error { return put(ctx, "k0") }))
 }
 
+// leaveRoom fills n's disk but for so many bytes.
+func (tr *trial) leaveRoom(n *cluster.Node, bytes int64) {
+	free, err := wal.OS.FreeBytes(n.DataDir)
+	tr.must(err)
+	tr.must(os.WriteFile(filepath.Join(n.DataDir, "ballast"+rand.Text()), make([]byte, free-bytes), 0o600))
+}
+
 func TestASingleNodeServesReadsAfterARestartOnADiskThatSomethingElseHasFilled(t *testing.T) {
-	known.SlowBug(t, "stores-L1", "waiting for a read after the restart")
 	tr, n := beginSingle(t)
 	tr.must(errors.Join(n.Start(), n.AwaitReady(tr.patience())))
-	client := clustertest.Client(t, n.ClientAddress)
-	_, err := client.Put(tr.patience(), "kept", "")
-	tr.must(errors.Join(err, n.Stop(tr.patience()), os.RemoveAll(valuesDir(n))))
-	if os.WriteFile(filepath.Join(n.DataDir, "ballast"), make([]byte, singleDiskBytes), 0o600) == nil {
-		t.Fatal("the disk is not full")
+	_, err := clustertest.Client(t, n.ClientAddress).Put(tr.patience(), "kept", "")
+	tr.must(err)
+	for _, stop := range []func(){func() { n.Kill() }, func() { tr.must(n.Stop(tr.patience())) }} {
+		stop()
+		tr.must(os.RemoveAll(valuesDir(n)))
+		tr.leaveRoom(n, 0)
+		tr.must(n.Start())
+		client := clustertest.Client(t, n.ClientAddress)
+		tr.must(cluster.Await(tr.patience(), "a read after the restart", func(ctx context.Context) error {
+			got, err := client.Get(ctx, "kept")
+			if err == nil && got.Count != 1 {
+				t.Fatal("the key is gone")
+			}
+			return err
+		}))
 	}
-	tr.must(n.Start())
-	ctx, cancel := context.WithTimeout(tr.patience(), 20*time.Second)
-	defer cancel()
-	tr.must(cluster.Await(ctx, "a read after the restart", func(ctx context.Context) error {
-		_, err := client.Get(ctx, "kept", clientv3.WithSerializable())
-		return err
-	}))
 }
 
 func TestASingleNodeTakesPutsAgainOnceItsHistoryHasAgedOut(t *testing.T) {
-	known.SlowBug(t, "heads-1", "waiting for a put once the history is old")
-	tr, n := beginSingle(t)
-	n.Flags = append(n.Flags, "--retention", "5s", "--restore-period", "5s", "--delete-grace", "2s")
-	tr.must(errors.Join(os.WriteFile(filepath.Join(n.DataDir, "ballast"), make([]byte, 200<<20), 0o600), n.Start(), n.AwaitReady(tr.patience())))
-	client, value := clustertest.Client(t, n.ClientAddress), make([]byte, 250<<10)
-	var err error
-	for i := 0; err == nil && i < 4000; i++ {
-		rand.Read(value)
-		_, err = client.Put(tr.patience(), "key", string(value))
+	for name, deleted := range map[string]string{"after a deletion": "key", "by itself": "no such key"} {
+		t.Run(name, func(t *testing.T) {
+			tr, n := beginSingle(t)
+			n.Flags = append(n.Flags, "--retention", "2s", "--restore-period", "2s", "--delete-grace", "1s")
+			tr.must(errors.Join(n.Start(), n.AwaitReady(tr.patience())))
+			client, value := clustertest.Client(t, n.ClientAddress), make([]byte, 1<<20)
+			put := func(ctx context.Context, mebibytes int) (err error) {
+				for i := 0; i < mebibytes && err == nil; i++ {
+					rand.Read(value)
+					_, err = client.Put(ctx, "key", string(value))
+				}
+				return err
+			}
+			tr.must(put(tr.patience(), 60)) // which is too little for a snapshot
+			tr.leaveRoom(n, 100<<20)
+			var err error
+			for i := 0; i < 200 && err == nil; i++ {
+				err = put(tr.patience(), 1)
+			}
+			if err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
+				t.Fatal(err)
+			}
+			_, err = client.Delete(tr.patience(), deleted)
+			tr.must(err)
+			tr.must(cluster.Await(tr.patience(), "puts once the history is old", func(ctx context.Context) error { return put(ctx, 15) }))
+		})
 	}
-	if err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
-		t.Fatal(err)
-	}
-	_, err = client.Delete(tr.patience(), "key")
-	tr.must(err)
-	ctx, cancel := context.WithTimeout(tr.patience(), 40*time.Second)
-	defer cancel()
-	tr.must(cluster.Await(ctx, "a put once the history is old", func(ctx context.Context) error {
-		_, err := client.Put(ctx, "key", "")
-		return err
-	}))
 }

@@ -66,6 +66,7 @@ type Maintainer struct {
 	archive *Archive
 	holder  Holder
 	policy  Policy
+	room    func() Room // nil unless the bucket has a size
 
 	// serial goes into the name of each index and snapshot. A failed attempt's
 	// objects are deleted, perhaps late, so no later attempt may share their names.

@@ -250,16 +250,24 @@ func (k *Maintainer) snapshotDue(ctx context.Context, m head.Manifest, state *st
 	}
 	chunks, err := k.archive.chunks(ctx, m, entriesAfter(t.last))
 	for _, c := range chunks {
-		t.chunks, t.weight, t.last = t.chunks+1, t.weight+c.Weight, c.Last.Index
+		t.chunks, t.weight, t.bytes, t.last = t.chunks+1, t.weight+c.Weight, t.bytes+c.Bytes, c.Last.Index
 	}
-	return k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || IsDamage(err), err
+	due := k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || IsDamage(err)
+	if k.room == nil || err != nil {
+		return due, err
+	}
+	room := k.room()
+	if due || !room.FitsSnapshot {
+		return room.FitsSnapshot, nil
+	}
+	return k.dueForRoom(ctx, m, state, room)
 }
 
 // A tally sums up the chunks that hold the entries after one, through another, so that a step looks only at new ones.
 type tally struct {
-	after, last entry.Index
-	chunks      int
-	weight      int64
+	after, last   entry.Index
+	chunks        int
+	weight, bytes int64
 }
 
 // isDue reports whether another snapshot is worth writing, given what has come since the newest.
