@@ -601,7 +601,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [callers-2](bug-callers-2-a-balancer-that-repeats-a-put.md) Behind nginx, a sound store was called unsafe
 - [stores-L5](bug-stores-L5-one-404-from-gcs.md) One passing 404 on `gs://` ended a node that was starting
 - [stores-L6](bug-stores-L6-names-that-end-in-a-dot.md) On Azure, nodes whose names end in a dot never found each other
-- [bug](bug-a-missing-flag-shortens-the-retention.md) A restore, or a restart of all nodes, without `--retention` shortened it to two hours
+- [A restore, or a restart of all nodes, without `--retention` shortened it to two hours](bug-a-missing-flag-shortens-the-retention.md) 
 - [known-N18](bug-known-N18-the-imports-temporary-file.md) The import's temporary file was not encrypted
 - [known-N3](bug-known-N3-one-error-leaves-the-family.md) One passing error let histories share revisions
 - [known-N30](bug-known-N30-a-fence-that-went-up-late.md) A fence could go up after the switch was called off
@@ -697,8 +697,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [moving-H1](bug-moving-H1-an-interrupted-copy.md) An interrupted live import could not be run again
 - [moving-H8](bug-moving-H8-a-change-of-key-missed-leftovers.md) After a change of key, the old one still read what an interrupted restore had left
 - [reports-U2](bug-reports-U2-the-image-could-not-restore.md) The image could not restore, undo or import
-- [bug](bug-a-daily-backup-has-gaps.md) A daily backup had gaps, and succeeded
-- [bug](bug-a-draft-took-an-object-unread.md) A draft took an object that it had not read
+- [A daily backup had gaps, and succeeded](bug-a-daily-backup-has-gaps.md) 
+- [A draft took an object that it had not read](bug-a-draft-took-an-object-unread.md) 
 - [answers-3](bug-answers-3-mixed-builds-run-out-of-ids.md) Beside a proxy of another build, writes that change nothing hung
 - [answers-6](bug-answers-6-npm-holds-a-lock-for-good.md) After one timed-out write, npm's `lock.acquire()` held the lock for good
 - [known-N45](bug-known-N45-no-verdict-counted-as-a-pass.md) A check with no verdict counted as passed
@@ -749,10 +749,14 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N39](bug-known-N39-a-snapshot-with-no-room.md) A snapshot can fail as compacted on a node with no room
 - [stress-T1](bug-stress-T1-a-lease-with-very-long-keys.md) The end of a lease with very long keys takes a node past its memory
 - [answers-4](bug-answers-4-a-restart-follows-an-edited-head.md) A node that restarts follows a head that was edited to name the old key
-- [heads-1](bug-heads-1-nospace-does-not-clear.md) A single node's `NOSPACE` may not clear until its disk has more room (open)
+- [heads-1](bug-heads-1-nospace-does-not-clear.md) A single node's `NOSPACE` did not clear until its disk had more room
 - [keys-1](bug-keys-1-a-dead-node-opens-a-clone.md) A node that had been killed opened a clone of a cluster that had stopped cleanly
 - [keys-2](bug-keys-2-after-a-change-of-key-nodes-save-no-log.md) Under a head from before a change of key, nodes that started saved no log
 - [keys-4](bug-keys-4-a-move-of-a-reused-prefix-splits-the-ledger.md) A move out of a prefix that was used again gave a family's ledger two homes
 - [keys-5](bug-keys-5-back-from-a-failed-move-the-ledger-stays-away.md) Back from a move whose new store had failed, restores and recoveries were refused
 - [known-J16](bug-known-J16-a-channel-is-closed-with-no-error.md) etcd's Go client closes a watch's channel with no error (open)
 - [streams-1](bug-streams-1-one-watch-ends-the-others.md) Telling etcd's Go client why one watch had ended harmed its others
+- [known-N44](bug-known-N44-promises-and-pages.md) Bugs stood as limits, and pages disagreed
+- [known-N46](bug-known-N46-two-fixes-with-no-model.md) Two fixes of the protocol had no change to a model
+- [known-N48](bug-known-N48-tests-that-fail-by-chance.md) Tests that failed by chance on a starved machine
+- [known-N51](bug-known-N51-what-was-never-run.md) Cases that had never been run

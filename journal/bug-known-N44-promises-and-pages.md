@@ -1,0 +1,14 @@
+# known-N44: bugs stood as limits, and pages disagreed
+
+**Found by** an independent reading of the documents and their history.
+
+**How it showed.** Ten promises had gained a limit after a bug or a failed run. The README said that only one known bug loses a write. Twenty-eight pairs of pages disagreed.
+
+**Cause.** A case that had no fix was written down where it applied, and not among the known issues. Nothing compared the pages.
+
+**Fix.** Each such case has a marked test and a line in the known issues and the README. In the list of promises, the limits of 3, 33, 67, 95, 112 and 119 that described bugs are gone, and each promise names its known issues.
+Where the code keeps the stronger of two statements, both pages now make that one: `Observe` goes on from its last response, a write that was applied is an `UnknownError` to package `client`, and with encryption the bucket's writers are not trusted.
+
+**Left.** Promises 23, 31, 49, 68 and 75 keep limits that are the price of a design, each with its reason on its page. Promise 27's list of limits now has the one that only its guide gave: a copy whose reads are gone is told its revision.
+
+**Test.** test/house checks that marked tests and known issues match, and that links lead somewhere. Nothing checks that two pages agree.
