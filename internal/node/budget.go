@@ -131,6 +131,7 @@ func (c *Config) limitsFor(node capacity) (q store.Quota, backlogBytes int64) {
 	// Values that do not compress take half as much again in the cache, with its garbage.
 	// The log and the history that was read from the bucket need the rest of the disk.
 	q.Bytes = cmp.Or(c.QuotaBytes, max(node.diskBytes/2, q.MemoryBytes))
+	q.DeletionBytes = max(memoryBytes/32, int64(c.API.MaxRequestBytes))
 	backlogBytes = min(memoryBytes/8, 1536*mib)
 	if memoryBytes < smallNodeBytes {
 		backlogBytes /= 2

@@ -59,12 +59,11 @@ func keepPutting(t *testing.T, conn *grpc.ClientConn, callers int, lasting time.
 }
 
 func TestALeaseWithVeryLongKeysEndsWithinTheMemory(t *testing.T) {
-	known.SlowBug(t, "stress-T1", "that is over its 512 MiB")
 	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--memory-bytes", "512MiB"}})
 	ctx, client := clustertest.Context(t), clustertest.Client(t, c.Endpoints()[0])
 	lease, err := client.Grant(ctx, 15)
 	must(t, err)
-	for i := 0; i < 100 && err == nil; i++ { // until the quota is reached
+	for i := 0; i < 100 && err == nil; i++ { // until no more are taken
 		_, err = client.Put(ctx, "long/"+randomText(1_000_000), "", clientv3.WithLease(lease.ID))
 	}
 	must(t, cluster.Await(ctx, "the lease's end", func(ctx context.Context) error {

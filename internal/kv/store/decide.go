@@ -76,7 +76,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		}
 	}
 
-	v, changes := s.evaluate(p.Caller, &p.Command, operands, now, &fx)
+	v, changes := s.evaluate(quota, p.Caller, &p.Command, operands, now, &fx)
 	if v.Refusal == ValuesMissing {
 		return v, nil
 	}
@@ -143,7 +143,7 @@ func (s *State) resultByID(id RequestID) (v Result, settled bool) {
 }
 
 // evaluate returns c's verdict and changes, and adds its other effects to fx.
-func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now entry.Stamp, fx *effects) (v Result, changes []entry.KeyValue) {
+func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *Operands, now entry.Stamp, fx *effects) (v Result, changes []entry.KeyValue) {
 	v.Revision = s.Revision()
 	if v.Refusal = denial(s.Authorize(caller, c)); v.Refusal != Accepted {
 		return v, nil
@@ -151,7 +151,7 @@ func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now
 	switch c.Kind {
 	case KindTxn:
 		if !s.overtakes(c) {
-			changes, v.Succeeded, v.Refusal = s.transact(c.Txn, operands)
+			changes, v.Succeeded, v.Refusal = s.transact(quota, c.Txn, operands)
 		}
 	case KindJump: // which has no effects, but a body of its own
 	case KindCompact:

@@ -120,7 +120,8 @@ func (t *leaseTable) grow(growth leaseGrowth) {
 }
 
 // overfillsLease reports whether changes would leave some lease too large for one entry.
-func (s *State) overfillsLease(changes []entry.KeyValue) bool {
+// One that was filled under a larger quota may stay as it is.
+func (s *State) overfillsLease(quota Quota, changes []entry.KeyValue) bool {
 	if !slices.ContainsFunc(changes, func(kv entry.KeyValue) bool { return kv.Lease != 0 }) {
 		return false
 	}
@@ -129,7 +130,7 @@ func (s *State) overfillsLease(changes []entry.KeyValue) bool {
 		growth.add(old, current)
 	}
 	for id, more := range growth {
-		if !s.leases.size(id).plus(more).fits() {
+		if size := s.leases.size(id).plus(more); !size.fits() || more.changes > 0 && !quota.mayDelete(size) {
 			return true
 		}
 	}

@@ -30,6 +30,9 @@ type Quota struct {
 	// MemoryBytes bounds what is kept in memory: the keys, the small values, and the
 	// structures for each key and key lease.
 	MemoryBytes int64
+	// DeletionBytes bounds the keys that one revision deletes, and so those of a key lease. A node
+	// holds about ten copies of an entry while it sends, logs, indexes and flushes it.
+	DeletionBytes int64
 	// DiskFull says that the history has no more room. The store is then full whatever its size, and
 	// refuses every write that has a value, since even one that replaces a larger one adds to the history.
 	DiskFull bool
@@ -102,6 +105,19 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	// What is written is at least the growth, and takes no lookup.
 	return q.hasRoom(s.usage(), written) || q.hasRoom(s.usage(), s.growth(changes))
 }
+
+// overdeletes reports whether changes delete more than one revision may.
+func (q Quota) overdeletes(changes []entry.KeyValue) bool {
+	var size entrySize
+	for i := range changes {
+		if changes[i].Deleted() {
+			size.add(&changes[i], nil)
+		}
+	}
+	return len(changes) > 1 && !q.mayDelete(size)
+}
+
+func (q Quota) mayDelete(size entrySize) bool { return share(size.changes, q.DeletionBytes) <= 1 }
 
 // hasRoom judges each bound by itself, since a write may free one at a small cost to the other.
 func (q Quota) hasRoom(used, more usage) bool {

@@ -58,6 +58,37 @@ func TestAFullStoreRefusesOnlyWhatWouldMakeItLarger(t *testing.T) {
 	}
 }
 
+func TestTheQuotaBoundsTheKeysThatOneRevisionDeletes(t *testing.T) {
+	l, small := newLeader(), Quota{DeletionBytes: 2500}
+	leased := func(letter string, lease int64) Command {
+		return Put(&pb.PutRequest{Key: []byte(strings.Repeat(letter, 1000)), Lease: lease})
+	}
+	remove := func(from, to string) Command {
+		return DeleteRange(&pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)})
+	}
+	for _, step := range []struct {
+		what    string
+		quota   Quota
+		command Command
+		want    Refusal
+	}{
+		{"a lease", small, grant(1, 60), Accepted},
+		{"two keys on it", small, together(leased("a", 1), leased("b", 1)), Accepted},
+		{"a third", small, leased("c", 1), LeaseFull},
+		{"a third, on a larger node", Quota{}, leased("c", 1), Accepted},
+		{"that key again", small, leased("c", 1), Accepted},
+		{"the revocation", small, Command{Kind: KindRevoke, Lease: 1}, Accepted},
+		{"three keys on no lease", small, together(leased("a", 0), leased("b", 0), leased("c", 0)), Accepted},
+		{"their deletion", small, remove("a", "d"), TooLarge},
+		{"that of two", small, remove("a", "c"), Accepted},
+		{"that of one which is over the bound", Quota{DeletionBytes: 1}, remove("a", "d"), Accepted},
+	} {
+		if got := l.within(step.quota, Proposal{Command: step.command}); got != step.want {
+			t.Fatalf("%s: %v, want %v", step.what, got, step.want)
+		}
+	}
+}
+
 func TestTinyKeysAndLeasesFillTheQuotaByTheMemoryThatTheyTake(t *testing.T) {
 	q := Quota{Bytes: 100_000, MemoryBytes: 100_000}
 	for name, next := range map[string]func(int64) Command{

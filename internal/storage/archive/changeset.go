@@ -29,6 +29,11 @@ type keyedChange struct {
 // Add adds the changes of records that follow those it has.
 func (s *ChangeSet) Add(records []entry.Record) {
 	for _, r := range records {
+		keyBytes := 0 // to grow by steps would make five times as much garbage, for a large deletion
+		for i := range r.Changes {
+			keyBytes += len(r.Changes[i].Key)
+		}
+		s.keys, s.changes = slices.Grow(s.keys, keyBytes), slices.Grow(s.changes, len(r.Changes))
 		for i := range r.Changes {
 			start := len(s.keys)
 			s.keys = append(s.keys, r.Changes[i].Key...)

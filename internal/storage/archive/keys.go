@@ -99,7 +99,7 @@ func keysOf(records []entry.Record) keyList { return new(packer).keysOf(records)
 func (p *packer) keysOf(records []entry.Record) keyList {
 	p.changes.Reset()
 	p.changes.Add(records)
-	w := keyWriter{list: p.keys[:0]}
+	w := keyWriter{list: slices.Grow(p.keys[:0], int(p.changes.Bytes()))}
 	for key, changes := range p.changes.ByKey() {
 		w.add(key, changes)
 	}
