@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
@@ -115,29 +114,5 @@ func TestAStartGivesUpOnlyABacklogThatTheBucketIsShownToHold(t *testing.T) {
 				t.Errorf("got %v, with %d files in place and %d set aside", err, len(inPlace), len(kept))
 			}
 		})
-	}
-}
-
-// The node's endpoint has begun to lead to a copy of the bucket, which another cluster of nodes has taken further.
-func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
-	known.Bug(t, "outages-P1", "the backlog is gone")
-	l, onCopy := archivetest.NewLeader(t, archivetest.Small, archive.Policy{}), archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
-	l.Run(2, 10)
-	onCopy.Run(2, 10)
-	onCopy.TakeOver()
-	onCopy.Run(1, 80)
-	m := joinAlone(t)
-	defer m.log.Close()
-	o := l.Opts
-	o.Spill = m.spill
-	l.Archive, m.archive = archive.New(l.Bucket, o), archive.New(onCopy.Bucket, o)
-	if err := errors.Join(l.Spill(), l.Latest.Mark().Check(&onCopy.Latest.Head)); err != nil {
-		t.Fatal(err)
-	}
-	(*env)(m).HeadChanged(onCopy.Latest.Head)
-	m.tendSpill()
-	inPlace, _ := filepath.Glob(filepath.Join(m.DataDir, archive.SpillDir, "*"))
-	if kept, _ := filepath.Glob(filepath.Join(m.DataDir, asideDir, "*", archive.SpillDir, "*")); len(inPlace)+len(kept) == 0 {
-		t.Error("the backlog is gone")
 	}
 }

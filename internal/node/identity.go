@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -33,11 +34,14 @@ func (p *deps) awaitInit(ctx context.Context) error {
 // errMoved has a node start over, and so wait like any other at an original that was closed.
 var errMoved = fmt.Errorf("%w, or by a move to another bucket", errSuperseded)
 
-// refuseMoved keeps a closed head from the replica. Without that head's ETag no put of this process can land.
-func (e *env) refuseMoved(v head.Version, err error) (head.Version, error) {
+// screenHead keeps a closed head from the replica, and one of another home. Without that head's ETag no put of this process can land.
+func (e *env) screenHead(v head.Version, err error) (head.Version, error) {
 	if err == nil && v.Moved != (head.Move{}) {
 		e.end(errMoved)
 		return head.Version{}, identity.ErrMoved
+	}
+	if err == nil {
+		err = (*member)(e).refuseStranger(e.running, &v.Head)
 	}
 	return v, err
 }
@@ -64,7 +68,6 @@ func (p *deps) awaitAdoption(ctx context.Context, v head.Version, marks []head.M
 			return true
 		}
 		_, err = p.admit(ctx, &v.Head, marks)
-		v = now
 		return !errors.Is(err, identity.ErrCopy)
 	})
 }
@@ -89,6 +92,9 @@ func (p *deps) awaitOperator(ctx context.Context, advice error, changed func() b
 // A leader whose endpoint has just begun to lead to a copy sees the same. So it first waits
 // until its lease has been renewed since, which takes the cluster's newest head.
 func (p *deps) keepIdentity(ctx context.Context, r role) {
+	var admitting sync.WaitGroup
+	defer admitting.Wait()
+	admitting.Go(func() { p.admitApplicants(ctx, r) })
 	var brokenAt uint64 // the head's counter when the last look failed, or 0
 	every(ctx, identityCheckLeases*p.Protocol.Lease, func() {
 		before := r.Status()
@@ -111,6 +117,22 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 				p.logger.Warn("could not write the cluster's identity", "error", err)
 			}
 			brokenAt = 0
+		}
+	})
+}
+
+// admitApplicants lets in the nodes that wait at new endpoints. The leader looks for them as often as it
+// renews its lease. The others look now and then, since a leader of an earlier release never does.
+func (p *deps) admitApplicants(ctx context.Context, r role) {
+	looked := time.Now()
+	every(ctx, p.Protocol.Lease/3, func() {
+		s := r.Status()
+		if p.ReadOnly || !s.Leading && time.Since(looked) < identityCheckLeases*p.Protocol.Lease {
+			return
+		}
+		looked = time.Now()
+		if err := identity.AdmitApplicants(ctx, p.archive, s.Head.Cluster, p.identity); err != nil {
+			p.logger.Debug("cannot admit the nodes at new endpoints", "error", err)
 		}
 	})
 }

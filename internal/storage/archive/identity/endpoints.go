@@ -13,7 +13,7 @@ import (
 )
 
 // A clone of the whole store keeps every name and time, and differs only in how it is reached. So the identity lists the
-// endpoints, and a node uses another only once it has seen a leader put the head there. In a clone none ever does.
+// endpoints, and a node uses another only once a running node has read what it wrote there (applicants.go).
 
 // endpointsMax keeps the record small where addresses come and go. One that is dropped is admitted again like a new one.
 const endpointsMax = 64
@@ -21,21 +21,30 @@ const endpointsMax = 64
 var errNewEndpoint error = notHome("this may be a clone of the cluster's store")
 
 // Admit is Read for a node, which also gets ErrCopy at an endpoint that is not shown to lead to the cluster's own store.
-// before is a head that it has just read there. node is its name if its disk is this cluster's, and otherwise empty.
+// before is the first head that it read there. node is its name if its disk is this cluster's, and otherwise empty.
 func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node string) (uint64, error) {
 	s, err := readIdentity(ctx, a, before.Cluster)
 	switch {
 	case err != nil || s.ID == 0 || s.knows(a):
 		return s.ID, err
-	case s.takesAnyEndpoint() || renews(&s.head, before):
+	case s.takesAnyEndpoint():
 		return Ensure(ctx, a, before.Cluster)
 	}
-	if needed, err := mayBeNeeded(ctx, a, &s.head, node); err != nil {
+	if !s.head.Released {
+		if err := apply(ctx, a, before.Cluster); err != nil {
+			return 0, err
+		}
+	}
+	needed, err := mayBeNeeded(ctx, a, &s.head, node)
+	if err == nil && needed && !passedOver(&s.head, before) {
+		if err = checkAtRest(ctx, a, head.Version{Head: s.head}); err == nil {
+			return Ensure(ctx, a, before.Cluster)
+		}
+	}
+	if err != nil && !errors.Is(err, ErrRunning) {
 		return 0, err
-	} else if needed {
-		return Ensure(ctx, a, before.Cluster)
 	}
-	return 0, fmt.Errorf("%w, since no node has used this endpoint. If the cluster runs in this store, its leader's next put of the head shows that, and this node starts. "+
+	return 0, fmt.Errorf("%w, or a replica of it, since no node has used this endpoint. If the cluster runs in this very store, its leader lets this node start within seconds. "+
 		"If the store of a stopped cluster only has a new address, give `cairn adopt` the old one as --from", errNewEndpoint)
 }
 
@@ -52,9 +61,9 @@ func mayBeNeeded(ctx context.Context, a *archive.Archive, h *head.Head, node str
 	return !record.Left || record.Holds.Index > h.Tip.Index || h.Voters.Names(node), err
 }
 
-// renews reports whether a leader put h soon after before. A clone that is made anew also has a later head.
-func renews(h, before *head.Head) bool {
-	return h.Counter > before.Counter && h.Holder != head.Member{} && h.Written-before.Written <= before.Lease.Milliseconds()
+// passedOver reports whether a leader put h so long after before that it would have seen an application, had it been in its own store.
+func passedOver(h, before *head.Head) bool {
+	return h.Counter > before.Counter+2 && h.Written-before.Written > before.Lease.Milliseconds()
 }
 
 // knows reports whether a's endpoint is one of the home's.
@@ -73,8 +82,13 @@ func (s *storedIdentity) withEndpoint(a *archive.Archive, next head.Identity) he
 	if len(next.Endpoints) == 0 {
 		next.Since = s.head.Counter
 	}
-	if endpoint := bucket.Endpoint(a.Bucket()); !slices.Contains(next.Endpoints, endpoint) {
-		next.Endpoints = append(slices.Clone(next.Endpoints[max(0, len(next.Endpoints)+1-endpointsMax):]), endpoint)
-	}
+	next.Endpoints = with(next.Endpoints, bucket.Endpoint(a.Bucket()))
 	return next
+}
+
+func with(endpoints []string, endpoint string) []string {
+	if slices.Contains(endpoints, endpoint) {
+		return endpoints
+	}
+	return append(slices.Clone(endpoints[max(0, len(endpoints)+1-endpointsMax):]), endpoint)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const aliasURL = "s3://bucket/prod?endpoint=http://localhost:9000"
@@ -57,8 +56,12 @@ func TestAnExactCloneAtAnotherEndpointIsRefusedUntilItIsAdopted(t *testing.T) {
 
 func TestANewEndpointIsAdmittedForGoodOnceItIsShownToLeadToTheSameStore(t *testing.T) {
 	for name, show := range map[string]func(places) bool{
-		"by a leader's put": func(p places) bool { return admits(t, p.open(aliasURL), lead) },
-		"by the operator":   func(p places) bool { return Must(adopt(p.open(aliasURL), AdoptOptions{From: homeURL})).Admitted },
+		"by a running node": func(p places) bool {
+			early := admits(t, p.open(aliasURL), lead)
+			err := AdmitApplicants(t.Context(), p.open(homeURL), homeCluster, Must(Read(t.Context(), p.open(homeURL), homeCluster)))
+			return !early && err == nil
+		},
+		"by the operator": func(p places) bool { return Must(adopt(p.open(aliasURL), AdoptOptions{From: homeURL})).Admitted },
 	} {
 		h := newHome(t)
 		p := places{homeURL: h.store, aliasURL: h.store}
@@ -133,7 +136,6 @@ func TestANodeThatHasCrashedIsNotAdmittedAtACloneOfAClusterThatHasStoppedSince(t
 
 // The leader's puts reach the replica, and the node's would not reach the leader.
 func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
-	known.Bug(t, "moves-6", "it is admitted")
 	h := newHome(t)
 	original := openAt(h.store, homeURL)
 	amend(original, lead)

@@ -57,6 +57,15 @@ func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, erro
 	return s.ID, err
 }
 
+// Stored returns the identity that the bucket has, whether or not it holds there. It is 0 if that is missing or damaged.
+func Stored(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
+	s, err := getIdentity(ctx, a, cluster)
+	if errors.Is(err, ErrCopy) {
+		return 0, nil
+	}
+	return s.ID, err
+}
+
 // Ensure is Read, but gives one to a cluster that has never had any. The caller vouches for its endpoint, which is noted.
 func Ensure(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
 	for {

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
+)
+
+// An endpoint may begin to lead to a copy of the bucket, which other nodes have taken further. Its head then passes
+// every check by numbers, and the replica would give up its log and backlog for it. So a running node
+// takes no peer of another identity, and checks a head whose holder it has not met as a starting node does.
+
+// An adoption is the head.Loss of a bucket that has another identity than this node.
+type adoption struct{}
+
+func (adoption) Unwrap() error { return head.Replaced }
+func (adoption) Error() string {
+	return "--bucket leads to a copy that `cairn adopt` has made a home, and not to the bucket on which this node started. " +
+		"Make it lead there again. If the cluster is meant to go on in the copy, restart this node"
+}
+
+// readPeersRecord returns the record by which a peer is let in.
+func (m *member) readPeersRecord(ctx context.Context, name string) (head.Node, error) {
+	record, err := m.archive.ReadNode(ctx, m.peers.Cluster, name)
+	if err == nil && m.isOtherIdentity(record.Identity) {
+		return head.Node{}, errors.New("its record is of another home of the cluster: one of the two nodes has not restarted since `cairn adopt`")
+	}
+	return record, err
+}
+
+func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.identity }
+
+// refuseStranger returns a head.Loss if h, which the bucket has just given, does not go on from what this node has committed.
+func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
+	known := m.head.Load()
+	switch mark := known.Mark(); {
+	case mark.SameLeader(h) && h.Tip.Epoch == known.Tip.Epoch:
+		return nil
+	case h.Recovered > known.Recovered || mark.Check(h) != nil: // the replica starts over, or halts
+		return nil
+	}
+	var met bool
+	var committed entry.Position
+	if err := m.doAndWait(func() error {
+		met = h.Holder == m.Protocol.Self || m.roster.up[h.Holder.Name] && m.roster.others[h.Holder.Name].Member == h.Holder
+		if state := m.replica.Committed(); state != nil {
+			committed = state.Position()
+		}
+		return nil
+	}); err != nil || met {
+		return err
+	}
+	if id, err := identity.Stored(ctx, m.archive, h.Cluster); err != nil {
+		return err
+	} else if m.isOtherIdentity(id) {
+		return adoption{}
+	}
+	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
+		committed = spilled
+	}
+	if committed.Index <= known.Tip.Index {
+		return nil
+	}
+	kinship, err := m.archive.Kinship(ctx, h.Manifest, committed)
+	if kinship == archive.OffHistory || h.Tip.Index < committed.Index && h.Tip.Epoch > committed.Epoch {
+		return fmt.Errorf("%w, or --bucket leads to a clone of the store: its history lacks confirmed writes through revision %d", head.RolledBack, committed.Revision)
+	}
+	return err
+}

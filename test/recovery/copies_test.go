@@ -1,0 +1,136 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/test/cluster"
+)
+
+// startBehindAName starts three nodes whose endpoint leads wherever leadTo last said.
+func startBehindAName(t *testing.T, flags ...string) (s *lossScene, leadTo func(*lossScene)) {
+	t.Parallel()
+	var store atomic.Pointer[lossScene]
+	front := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(store.Load().EmulatorURL(), "http://")
+	}})
+	t.Cleanup(front.Close)
+	s = newLossScene(t, cluster.Config{EmulatorFlags: quickBucket, Flags: append(flags, "--bucket", "s3://cairn/"+cluster.Prefix+"?endpoint="+front.URL)})
+	store.Store(s)
+	for range 3 {
+		_, err := s.AddNode()
+		s.must(err)
+	}
+	s.must(s.AwaitReady(s.ctx))
+	return s, store.Store
+}
+
+// cloneInto gives another store s's objects, with their names and times.
+func (s *lossScene) cloneInto(clone *lossScene) {
+	objects, _ := filepath.Glob(s.ObjectPath("") + "*")
+	for _, object := range objects {
+		draft := filepath.Join(clone.LogDir(), "draft")
+		if os.Link(object, draft) == nil { // it may have been deleted since
+			s.must(os.Rename(draft, filepath.Join(filepath.Dir(clone.ObjectPath("head")), filepath.Base(object))))
+			s.must(os.RemoveAll(draft)) // which stays if both are one file
+		}
+	}
+}
+
+func (s *scene) awaitMention(n *cluster.Node, text string) {
+	s.t.Helper()
+	s.must(cluster.Await(s.ctx, n.Name+" to say: "+text, func(context.Context) error { return mustMention(n.Log(), text) }))
+}
+
+func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
+	t.Parallel()
+	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "cloned": "leads to a clone"} {
+		t.Run(kind, func(t *testing.T) {
+			s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+			s.writeSome("early")
+			for _, n := range s.Nodes() {
+				s.must(n.Stop(s.ctx))
+			}
+			onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
+			s.cloneInto(onCopy)
+			if kind == "adopted" {
+				s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
+			} else {
+				onCopy.forgetEndpoints()
+			}
+			s.startAll()
+			reconnect := s.cutFromBucket()
+			for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
+				s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
+			}
+			last, err := s.Head(s.ctx)
+			s.must(err)
+
+			stranger, err := onCopy.AddNode("--name", "stranger")
+			s.must(err)
+			s.must(stranger.AwaitReady(s.ctx))
+			for h, _ := onCopy.Head(s.ctx); h.Epoch <= last.Epoch; h, _ = onCopy.Head(s.ctx) {
+				s.must(errors.Join(stranger.Stop(s.ctx), stranger.Start(), stranger.AwaitReady(s.ctx)))
+			}
+			var stops []func()
+			for range 20 {
+				stops = append(stops, onCopy.keepWriting())
+			}
+			_, err = onCopy.AwaitHead(s.ctx, "the copy to get further", func(h head.Head) bool { return h.Tip.Index > 250 && last.Mark().Check(&h) == nil })
+			for _, stop := range stops {
+				stop()
+			}
+			s.must(err)
+
+			leadTo(onCopy)
+			for _, n := range s.Nodes() {
+				s.awaitMention(n, complaint)
+			}
+			leadTo(s)
+			reconnect()
+			s.requireAllKept()
+		})
+	}
+}
+
+// forgetEndpoints lets a node start on a clone, as it would by the very same URL.
+func (s *lossScene) forgetEndpoints() {
+	for name, data := range s.download() {
+		if id, err := head.DecodeIdentity(data); err == nil && strings.HasPrefix(name, "identity/") {
+			id.Endpoints = nil
+			s.upload(map[string][]byte{name: id.Encode()})
+		}
+	}
+}
+
+func TestANodeJoinsByAnotherNameOfTheStoreAndNotAtAReplicaOfIt(t *testing.T) {
+	s := startQuick(t, 3)
+	s.awaitThreeVoters()
+	replica := newLossScene(t, cluster.Config{NoInit: true, EmulatorFlags: quickBucket})
+	s.cloneInto(replica)
+	empty, err := s.AddNode("--bucket", replica.BucketURL())
+	s.must(err)
+	s.awaitMention(empty, "or a replica of it")
+	aliased, err := s.AddNode("--bucket", strings.Replace(s.BucketURL(), "127.0.0.1", "localhost", 1))
+	s.must(err)
+	first, err := s.Head(s.ctx)
+	s.must(err)
+	_, err = s.AwaitHead(s.ctx, "some renewals", func(h head.Head) bool {
+		s.cloneInto(replica)
+		return h.Written-first.Written > h.Lease.Milliseconds()
+	})
+	s.must(errors.Join(err, aliased.AwaitReady(s.ctx)))
+	if strings.Contains(empty.Log(), "listening") {
+		t.Error("a node has started at the replica")
+	}
+}
