@@ -136,27 +136,29 @@ func (m *member) bucketWasEmptied(ctx context.Context) bool {
 // stays for as long as its snapshot gets further, since a large one takes longer than repairTimeout.
 func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
 	// The leader may have confirmed entries that this node has yet to show.
-	state, unshown := m.wholeLog(func() bool { return true })
+	var epoch entry.Epoch
+	state, unshown := m.wholeLog(func() bool { epoch = m.replica.Reach().Epoch; return true })
 	if state == nil {
 		return doubt
 	}
-	path, err := m.writeLastCopy(ctx, state, unshown)
+	path, err := m.writeLastCopy(ctx, epoch, state, unshown)
 	if err != nil {
 		doubt = fmt.Errorf("%w. It could not save its keys to the disk: %w", doubt, err)
 	} else {
 		m.logger.Error("the bucket has not been repaired, so this node has saved its keys and values", "file", path)
-		doubt = fmt.Errorf("%w. It has saved its keys and values in %s. If the cluster does not start again, give that to `cairn import`", doubt, path)
+		doubt = fmt.Errorf("%w. It has saved its keys and values in %s. If the cluster does not start again, give `cairn import` the file with the highest number of any node's", doubt, path)
 	}
 	for m.bucketLacks() != nil && m.archive.SnapshotAdvanced(repairTimeout) && wait.Sleep(ctx, recheckInterval) == nil {
 	}
 	return doubt
 }
 
-// writeLastCopy saves a state as one of etcd's snapshot files.
-func (m *member) writeLastCopy(ctx context.Context, state *store.State, unshown []entry.Record) (path string, err error) {
+// writeLastCopy saves a state as one of etcd's snapshot files. Its name ranks it as a takeover would its log,
+// by the epoch first: a deposed leader may have more revisions than its successor has confirmed.
+func (m *member) writeLastCopy(ctx context.Context, epoch entry.Epoch, state *store.State, unshown []entry.Record) (path string, err error) {
 	shown := m.history.Current()
 	defer m.history.Pin(shown)(shown.Keys())
-	path = filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d.db", state.Revision()))
+	path = filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d%016d.db", epoch, state.Revision()))
 	file, err := os.OpenFile(filepath.Join(m.DataDir, "last-copy.part"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return "", err

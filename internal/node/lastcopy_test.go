@@ -20,18 +20,42 @@ import (
 
 // The leader has confirmed the write with this node's help, and has died before it could say so.
 func TestALastCopyHasTheWritesThatItsNodeHasNotShown(t *testing.T) {
+	value := bytes.Repeat([]byte("confirmed"), 1000)
+	if saved, err := os.ReadFile(lastCopyOfLog(t, 1, 1, value)); !bytes.Contains(saved, value) {
+		t.Errorf("it lacks the write: %v", err)
+	}
+}
+
+func TestADeposedLeadersLastCopyHasALowerNumberThanItsSuccessors(t *testing.T) {
+	number := func(path string) (n uint64) {
+		if _, err := fmt.Sscanf(filepath.Base(path), "last-copy-%d.db", &n); err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	deposed, lagging, successor := lastCopyOfLog(t, 1, 60, nil), lastCopyOfLog(t, 2, 5, nil), lastCopyOfLog(t, 2, 10, nil)
+	if number(deposed) >= number(lagging) || number(lagging) >= number(successor) {
+		t.Error("out of order:", deposed, lagging, successor)
+	}
+}
+
+// lastCopyOfLog returns the file that a node saves whose log has writes that it has not shown, after so many takeovers.
+func lastCopyOfLog(t *testing.T, takeovers entry.Epoch, writes int, value []byte) string {
 	m := joinAlone(t)
 	flushed, v, err := m.archive.Restore(t.Context(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	value := bytes.Repeat([]byte("confirmed"), 1000)
-	_, body := flushed.Decide(store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("k"), Value: value})}, flushed.Stamp())
-	v.Counter, v.Epoch, v.Released, v.Holder = v.Counter+1, v.Epoch+1, false, head.Member{Name: "gone", Incarnation: 1}
+	v.Counter, v.Epoch, v.Released, v.Holder = v.Counter+1, v.Epoch+takeovers, false, head.Member{Name: "gone", Incarnation: 1}
 	v.Voters = head.Voters{v.Holder, {Name: "lost", Incarnation: 1}, m.Protocol.Self}
-	write := entry.Next(flushed.Position(), v.Epoch, flushed.Stamp(), *body)
+	var log []*entry.Entry
+	for state := flushed; len(log) < writes; {
+		_, body := state.Decide(store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("k"), Value: value})}, state.Stamp())
+		log = append(log, entry.Next(state.Position(), v.Epoch, state.Stamp(), *body))
+		state, _ = state.Apply(log[len(log)-1])
+	}
 	_, err = m.archive.PutHead(t.Context(), v.Head, v.ETag)
-	if err := errors.Join(err, m.log.Replace(flushed.Position(), []*entry.Entry{write}), m.log.Close()); err != nil {
+	if err := errors.Join(err, m.log.Replace(flushed.Position(), log), m.log.Close()); err != nil {
 		t.Fatal(err)
 	}
 	r, err := m.join(t.Context())
@@ -47,7 +71,9 @@ func TestALastCopyHasTheWritesThatItsNodeHasNotShown(t *testing.T) {
 	for m.Status().Restoring && wait.Sleep(ctx, tickInterval) == nil {
 	}
 	said := m.saveLastCopy(ctx, errors.New("damage"))
-	if saved, err := os.ReadFile(filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d.db", write.Revision))); !bytes.Contains(saved, value) {
-		t.Errorf("%v, and the node said: %v", err, said)
+	saved, _ := filepath.Glob(filepath.Join(m.DataDir, "last-copy-*.db"))
+	if len(saved) != 1 {
+		t.Fatal(said)
 	}
+	return saved[0]
 }
