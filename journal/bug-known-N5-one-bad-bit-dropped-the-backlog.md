@@ -19,7 +19,8 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 Where only a log leads over a hole in the chunks, the command holds all that follows in memory.
 
-**Left.** An encrypted log whose manifest has lost more than one bit cannot be read, since the key is stored once: `TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry` is marked. A second copy takes a new format of the log.
+**An encrypted log** stored its key once, so damage to the manifest still cost every entry. The wrapped key is now in `key.spare` too, which needs no new format, and only a salvage reads.
+It costs one more sync at a start. A disk that is too full for it goes without. `TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry` was marked.
 
 **Tests.** `TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk` and `TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted` in internal/tool/recovery. The second takes over the claim about a log to which no chunks lead from `TestARecoveryReadsNoSavedBacklogIntoMemory`.
 `TestARebuildNeedsConsentToALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` asked only for a warning, and asks for a refusal too.

@@ -7,7 +7,8 @@ import (
 )
 
 // An encrypted directory has a random key of its own, which the manifest holds under the cluster's current key.
-// So one rename frees all of it from an old one. A directory that is bound to no cluster has no entries, and stores
+// A spare file holds it too, so that a damaged manifest does not cost every entry.
+// Only those two need be written to free it from an old key. A directory that is bound to no cluster has no entries, and stores
 // no key: the file's keys are not yet known to be the right ones.
 
 // Key returns the directory's key, or nil if it is not encrypted.
@@ -35,4 +36,25 @@ func (l *Log) Needs() crypt.ID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.needs
+}
+
+// keepSpareKey makes the spare file hold a wrapped key, or removes it given nil. The log goes on
+// without one, as on a full disk, but not with one under an old key. The caller holds layout, and syncs the directory.
+func (l *Log) keepSpareKey(wrapped []byte) error {
+	if l.keys == nil || wrapped != nil && l.spareKeyUnder == crypt.IDOf(wrapped) {
+		return nil
+	}
+	if wrapped != nil && l.create(spareKeyName, func(f File) error { return writeAndSync(f, wrapped, 0) }) == nil {
+		l.spareKeyUnder = crypt.IDOf(wrapped)
+		return nil
+	}
+	l.spareKeyUnder = crypt.ID{}
+	return l.remove(spareKeyName)
+}
+
+// readSpareKey returns nil if there is no sound one.
+func (l *Log) readSpareKey() *crypt.Key {
+	wrapped, _ := l.fs.ReadFile(l.path(spareKeyName))
+	key, _ := l.keys.Unwrap(wrapped)
+	return key
 }

@@ -37,13 +37,14 @@ type wreck struct {
 func (l *Log) newWreck(names []string, o Options) *wreck {
 	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage, forgotten: o.Forgotten}
 	if len(w.segments) == 0 {
+		w.key = cmp.Or(l.readSpareKey(), w.key)
 		b, _ := l.fs.ReadFile(l.path(manifestName))
 		w.mendManifest(b[:min(len(b), manifestBytesMax)], l.keys)
 	}
 	return w
 }
 
-// mendManifest looks for one flipped bit, since nothing else has the key of an encrypted log.
+// mendManifest looks for one flipped bit, since the log of an earlier release has no spare key.
 func (w *wreck) mendManifest(b []byte, keys *crypt.Ring) {
 	for bit := range 8 * len(b) {
 		b[bit/8] ^= 1 << (bit % 8)

@@ -13,7 +13,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // writtenOneByOne returns a killed log in which each entry has a batch of its own.
@@ -148,6 +147,5 @@ func TestTheLossOfTheManifestCostsAPlainLogNoEntry(t *testing.T) {
 }
 
 func TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry(t *testing.T) {
-	known.Bug(t, "known-N5", "0 of 12 entries were kept")
 	requireAllKept(t, crypttest.Ring(t, "a"), func(manifest []byte) { clear(manifest) })
 }

@@ -19,6 +19,7 @@ const (
 	manifestName  = "manifest"
 	emptiedName   = "manifest.emptied"
 	draftName     = "manifest.tmp"
+	spareKeyName  = "key.spare"
 	spareName     = "spare.tmp"
 	segmentSuffix = ".log"
 
@@ -298,7 +299,11 @@ func (l *Log) store(m manifest, name string) error {
 	if err := l.fs.Rename(l.path(draftName), l.path(name)); err != nil {
 		return err
 	}
-	if err := l.fs.SyncDir(l.dir); err != nil {
+	spare := m.wrappedKey
+	if name == emptiedName { // which has no entries, and may have taken the last free block
+		spare = nil
+	}
+	if err := errors.Join(l.keepSpareKey(spare), l.fs.SyncDir(l.dir)); err != nil {
 		return err
 	}
 	l.mu.Lock()
