@@ -29,7 +29,10 @@ const (
 // watchKeyFile takes in new keys, and reports a file with which this node could not start again.
 func (p *deps) watchKeyFile(ctx context.Context) {
 	if p.keys != nil {
-		every(ctx, keyInterval, func() { p.admin.ObserveKeyFile(p.keys.Reload()) })
+		every(ctx, keyInterval, func() {
+			p.admin.ObserveKeyFile(p.keys.Reload())
+			p.noteReplacedKeys()
+		})
 	}
 }
 

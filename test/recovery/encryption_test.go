@@ -29,7 +29,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const keyFlag = "--encryption-key-file"
@@ -390,7 +389,7 @@ func TestANodeThatStillHasTheOldKeySavesItsLogUnderAHeadFromBeforeTheChange(t *t
 }
 
 func TestANodeThatRestartsDoesNotFollowAHeadThatWasEditedToNameTheOldKey(t *testing.T) {
-	known.Bug(t, "answers-4", "it has taken that head")
+	t.Parallel()
 	keyFile := crypttest.File(t, "old")
 	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
 	s.changeKey(keyFile)
@@ -400,6 +399,7 @@ func TestANodeThatRestartsDoesNotFollowAHeadThatWasEditedToNameTheOldKey(t *test
 	s.replaceHead(edited.Encode())
 	n := s.Nodes()[0]
 	s.must(n.Start())
+	n.MayExit()
 	s.must(cluster.Await(s.ctx, "the node to take the head or refuse it", func(context.Context) error {
 		if now, err := head.Decode(s.readHead()); err == nil && now.Counter > edited.Counter {
 			t.Error("it has taken that head")

@@ -52,6 +52,9 @@ type Ring struct {
 	offeredAt time.Time
 	// replaced are those that have given way to another. Only an offer lets one encrypt again.
 	replaced []ID
+	// recalled were replaced before this process began, by when the cluster had come as far as seen.
+	recalled []ID
+	seen     head.Mark
 	// needed are those of the newest head, which had that counter. The first encrypts.
 	needed           []ID
 	cluster, counter uint64
@@ -201,8 +204,11 @@ func (r *Ring) follow(h *head.Head) error {
 			return r.lacks(id)
 		}
 	}
+	if r.seen.Cluster != 0 && r.seen.Check(h) == nil { // any other head is its reader's to refuse
+		r.replaced, r.recalled = append(r.replaced, r.recalled...), nil
+	}
 	first := h.Encryption[0]
-	if first != r.offered && slices.Contains(r.replaced, first) {
+	if first != r.offered && first != r.inFile[0] && slices.Contains(r.replaced, first) {
 		return fmt.Errorf("%w: the head goes back to the key whose id is %v, which is not first in --encryption-key-file %s", ErrWrongKey, first, r.path)
 	}
 	if first == r.offered {
@@ -221,6 +227,22 @@ func (r *Ring) follow(h *head.Head) error {
 	r.needed, r.cluster, r.counter = h.Encryption, h.Cluster, h.Counter
 	r.forgetDropped()
 	return nil
+}
+
+// Replaced returns the keys that have given way to another, for a later process to Recall.
+func (r *Ring) Replaced() []ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.replaced, r.recalled)
+}
+
+// Recall takes in what an earlier process had seen replaced, and the newest head that it knew.
+func (r *Ring) Recall(replaced []ID, seen head.Mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if seen.Cluster != 0 {
+		r.recalled, r.seen = replaced, seen
+	}
 }
 
 // Assume stands in for a head until there is one. Those of the file's keys that are among found count as needed, if any are.
