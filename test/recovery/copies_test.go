@@ -127,10 +127,29 @@ func TestANodeJoinsByAnotherNameOfTheStoreAndNotAtAReplicaOfIt(t *testing.T) {
 	s.must(err)
 	_, err = s.AwaitHead(s.ctx, "some renewals", func(h head.Head) bool {
 		s.cloneInto(replica)
-		return h.Written-first.Written > h.Lease.Milliseconds()
+		return h.Written-first.Written > 2*h.Lease.Milliseconds()
 	})
 	s.must(errors.Join(err, aliased.AwaitReady(s.ctx)))
-	if strings.Contains(empty.Log(), "listening") {
+	if strings.Contains(empty.Log(), "starting") {
 		t.Error("a node has started at the replica")
+	}
+}
+
+func TestAReadOnlyNodeDoesNotServeAnOriginalThatHasMoved(t *testing.T) {
+	s := startQuick(t, 1)
+	s.writeSome("early")
+	mirror, err := s.AddNode("--read-only")
+	s.must(err)
+	s.must(errors.Join(mirror.AwaitReady(s.ctx), s.Nodes()[0].Stop(s.ctx)))
+	moved := newLossScene(t, cluster.Config{NoInit: true, EmulatorFlags: quickBucket})
+	moved.upload(s.download())
+	mirror.MayExit()
+	moved.succeed("", "adopt", "--from", s.BucketURL())
+	for range 2 { // as it runs, and as it starts
+		if mirror.AwaitExit(s.ctx) == nil {
+			t.Error("it has exited with 0")
+		}
+		s.must(errors.Join(s.ctx.Err(), mustMention(mirror.Log(), "has moved to"), mirror.Start()))
+		mirror.MayExit()
 	}
 }

@@ -117,6 +117,9 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 	if err == nil && s.ID == 0 {
 		s, err = explainNoIdentity(ctx, a, cluster, hadOne)
 	}
+	if err == nil && s.ID != 0 && s.MovedTo == "" {
+		s.MovedTo, err = readClosing(ctx, a, cluster, s.ID)
+	}
 	if s.head = h; s.move().To != "" && (err == nil || errors.Is(err, ErrCopy)) {
 		return s, fmt.Errorf("%w to %s", ErrMoved, s.move().To)
 	}

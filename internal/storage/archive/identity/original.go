@@ -98,6 +98,9 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	}
 	record := o.identity.Identity
 	record.ID, record.MovedTo = cmp.Or(record.ID, newIdentity()), move.To
+	if err := putOver(ctx, o.Archive, closingName(closed.Cluster, record.ID), []byte(move.To), ""); err != nil {
+		return "", err
+	}
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)
 }
 

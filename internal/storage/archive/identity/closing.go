@@ -1,0 +1,43 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+)
+
+// closingName is of an object that says where the cluster went from the home with that identity.
+// No earlier copy has that name, so it outlasts one that is written over the head and the record.
+func closingName(cluster, id uint64) string {
+	return fmt.Sprintf("%smoved.%016x", objname.Folder(objname.IdentityPrefix, cluster), id)
+}
+
+// readClosing returns "" if there is none.
+func readClosing(ctx context.Context, a *archive.Archive, cluster, id uint64) (to string, err error) {
+	err = a.Retry(ctx, func() error {
+		data, _, err := a.Bucket().Get(ctx, closingName(cluster, id))
+		to = string(data)
+		return err
+	})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return "", nil
+	}
+	return to, err
+}
+
+// CheckOpen returns ErrMoved if a, whose head is h, is an original that has been closed. A copy of one is not.
+func CheckOpen(ctx context.Context, a *archive.Archive, h *head.Head) error {
+	if h.Moved == (head.Move{}) {
+		return nil
+	}
+	s, err := getIdentity(ctx, a, h.Cluster)
+	if err == nil && s.ID != 0 && s.Location != location(a) {
+		return nil
+	}
+	return fmt.Errorf("%w to %s", ErrMoved, h.Moved.To)
+}

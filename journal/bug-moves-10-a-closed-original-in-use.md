@@ -1,0 +1,16 @@
+# moves-10: Two ways to go on using an original that has moved
+
+**Found by** an independent test's reading of the code, and then run.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A `--read-only` node stayed ready at the closed original, and its watchers got nothing more. | Only members looked at the head's `moved`. | It exits, and says where the cluster is. It does not start there either. |
+| A copy from before the move was written over the original, and `cairn adopt` made it a second home. | The closing was only in objects that the copy replaces. | It is also in `identity/<cluster>/moved.<id>`, which no earlier copy has. |
+
+**Cost.** One more get in each check of the identity. To look at a closed original's data, use `cairn restore`, or the new home. A read-only node does not notice a closing by 13136ef0, which left the head open.
+
+**Still open: the original is deleted first.** In one run a cluster stops, its prefix is emptied by mistake, and a copy is put back. In the other it moves before that.
+Every object, name and endpoint is the same in both, and nothing there names the new home. The command must adopt the first, so it does the second.
+`TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted` is marked.
+
+**Tests.** `TestAReadOnlyNodeDoesNotServeAnOriginalThatHasMoved` in test/recovery, and `TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted` in internal/storage/archive/identity.
