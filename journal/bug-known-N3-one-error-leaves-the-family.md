@@ -15,6 +15,8 @@
 A watcher is misled only if its revision is among those that the other cluster keeps. With two hours at 3,000 writes a second, and a choice among 10^13, that is about one move in 500,000, by arithmetic.
 A flag was weighed, and left out: every import and every restore from a backup would need it, and the operator has nothing better to choose. `TestRestoresOfASourceThatCanOnlyBeReadGetBlocksOfTheirOwn` is marked.
 
-**Left to try.** A restore from a backup is treated so too, though its credentials may well allow a put there. A ledger in the backup would then keep two such restores apart, as a second reader has pointed out.
+**Tried for backups, and taken out.** Each restore put one new object in the backup, under the next free number, and that number with its bits reversed chose its start.
+In a test four racing restores started 2.5 × 10^12 apart, and 64 of them 1.5 × 10^11. But it breaks the promise that a restore does not write to the backup, and only the first four are apart for good: a block is a fifth of the range.
+To stack whole blocks would pass 10^14 after fifty drills, and with small ones the restored cluster would need the backup for ever. While that promise holds, a backup is a source that may only be read.
 
 **Tests.** errors_test.go in internal/storage/archive/revisions. `TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows` stood for a denial by any error, and for a lost ledger by a denial. It uses the real ones.
