@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,8 +37,11 @@ func startBehindAName(t *testing.T, flags ...string) (s *lossScene, leadTo func(
 }
 
 // cloneInto gives another store s's objects, with their names and times.
-func (s *lossScene) cloneInto(clone *lossScene) {
+func (s *lossScene) cloneInto(clone *lossScene, leftOut ...string) {
 	objects, _ := filepath.Glob(s.ObjectPath("") + "*")
+	for _, prefix := range leftOut {
+		objects = slices.DeleteFunc(objects, func(object string) bool { return strings.HasPrefix(object, s.ObjectPath(prefix)) })
+	}
 	for _, object := range objects {
 		draft := filepath.Join(clone.LogDir(), "draft")
 		if os.Link(object, draft) == nil { // it may have been deleted since
@@ -126,7 +130,7 @@ func TestANodeJoinsByAnotherNameOfTheStoreAndNotAtAReplicaOfIt(t *testing.T) {
 	first, err := s.Head(s.ctx)
 	s.must(err)
 	_, err = s.AwaitHead(s.ctx, "some renewals", func(h head.Head) bool {
-		s.cloneInto(replica)
+		s.cloneInto(replica, "identity/") // which would undo a node's admission of itself
 		return h.Written-first.Written > 2*h.Lease.Milliseconds()
 	})
 	s.must(errors.Join(err, aliased.AwaitReady(s.ctx)))
@@ -152,4 +156,15 @@ func TestAReadOnlyNodeDoesNotServeAnOriginalThatHasMoved(t *testing.T) {
 		s.must(errors.Join(s.ctx.Err(), mustMention(mirror.Log(), "has moved to"), mirror.Start()))
 		mirror.MayExit()
 	}
+}
+
+func TestAnEmptyNodeAtANewEndpointReplacesALostVoterAfterACrashOfAll(t *testing.T) {
+	s := startQuick(t, 3)
+	s.strandWrites()
+	lost := s.Nodes()[0]
+	s.must(lost.WipeDisk())
+	lost.Flags = append(lost.Flags, "--bucket", strings.Replace(s.BucketURL(), "127.0.0.1", "localhost", 1))
+	s.startAll()
+	s.must(lost.AwaitReady(s.ctx))
+	s.requireAllKept()
 }

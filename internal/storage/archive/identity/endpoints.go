@@ -44,7 +44,7 @@ func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node stri
 	if err != nil && !errors.Is(err, ErrRunning) {
 		return 0, err
 	}
-	return 0, fmt.Errorf("%w, or a replica of it, since no node has used this endpoint. If the cluster runs in this very store, its leader lets this node start within seconds. "+
+	return 0, fmt.Errorf("%w, or a replica of it, since no node has used this endpoint. If any node runs in this very store, it lets this one start within seconds. "+
 		"If the store of a stopped cluster only has a new address, give `cairn adopt` the old one as --from", errNewEndpoint)
 }
 
