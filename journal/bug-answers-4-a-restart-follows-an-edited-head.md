@@ -9,7 +9,7 @@
 **What failed.** A node whose disk was under its file's first key counted the others as replaced. That caused [keys-2](bug-keys-2-after-a-change-of-key-nodes-save-no-log.md), which was worse, and was undone. Without a record of the change two runs look alike to a node whose file is X, Y, whose disk is under X, and who reads a later head under Y:
 the cluster changed from Y to X and the head was edited, or it changed from X to Y while the node was away.
 
-**Fix.** The disk records the keys that its node has seen replaced, in `replaced-keys`, so nothing is guessed. They count only against a head that passes the disk's mark. An older one is still called rolled back, and the log is saved.
+**Fix.** The disk records the keys that its node has seen replaced, in `replaced-keys`, so nothing is guessed. They count only against a head that passes the disk's mark. An older one is still called rolled back, and the log is saved, under the present key: so the head that a recovery makes names that key too.
 
 **Cost.** If the cluster changes back to the old key while a node is away, that node starts only once the key is first in its file, and says so.
 

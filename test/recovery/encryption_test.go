@@ -388,6 +388,23 @@ func TestANodeThatStillHasTheOldKeySavesItsLogUnderAHeadFromBeforeTheChange(t *t
 	s.requireAllKept()
 }
 
+func TestANodeGoesOnAfterARecoveryThatFindsNoChunkUnderTheNewKey(t *testing.T) {
+	t.Parallel()
+	keyFile := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
+	n := s.Nodes()[0]
+	s.writeSome("first")
+	earlier := s.download()
+	s.changeKey(keyFile)
+	s.deleteEverything()
+	s.upload(earlier)
+	s.requireNoStart(n, head.RolledBack)
+	s.succeed("", "recover", "--yes", "--accept-loss")
+	s.succeed("", "adopt")
+	s.must(n.Start())
+	s.writeSome("after")
+}
+
 func TestANodeThatRestartsDoesNotFollowAHeadThatWasEditedToNameTheOldKey(t *testing.T) {
 	t.Parallel()
 	keyFile := crypttest.File(t, "old")

@@ -204,10 +204,12 @@ func (r *Ring) follow(h *head.Head) error {
 			return r.lacks(id)
 		}
 	}
-	if r.seen.Cluster != 0 && r.seen.Check(h) == nil { // any other head is its reader's to refuse
-		r.replaced, r.recalled = append(r.replaced, r.recalled...), nil
-	}
 	first := h.Encryption[0]
+	if r.seen.Check(h) == nil {
+		r.replaced, r.recalled = append(r.replaced, r.recalled...), nil
+	} else if h.Cluster == r.seen.Cluster && slices.Contains(r.recalled, first) {
+		return nil // it was put back, and the log is saved under the present key
+	}
 	if first != r.offered && first != r.inFile[0] && slices.Contains(r.replaced, first) {
 		return fmt.Errorf("%w: the head goes back to the key whose id is %v, which is not first in --encryption-key-file %s", ErrWrongKey, first, r.path)
 	}
