@@ -6,11 +6,12 @@
 |---|---|---|
 | The old key file is put back during the rewrite, and the bucket ends under a key that no file has. | The files were looked at only before it. | The rewrite stops once the leader's file lacks the key. All nodes are asked again before the old key leaves the head. |
 | A change is taken back during an outage, and lands when the bucket returns. | The amendment waited for the bucket after the nodes had agreed. | An empty amendment waits, and the nodes are asked again. An outage that begins between the two puts still carries the change. |
-| A put that was given up lands after the change. The old key reads that object, and `cairn recover` asks for the key. | A store can land a put at any time. | **Open.** |
+| A put that was given up lands after the change. The old key reads that object, and `cairn recover` asks for the key. | A store can land a put at any time. | A recovery does without the key of a chunk that others have replaced. |
 
-No head names such an object, so the leader's sweep deletes it. The case needs the head to be lost before that, and the error names the object.
-A recovery that passes over a chunk which it cannot decrypt was weighed, and not built. The chunk's name does not show whether it is an orphan, or old history whose key was left out of the file, or another copy's branch. A wrong key would then cost data in silence.
+No head names such an object, so the leader's sweep deletes it. Until then the old key reads it, as it does any earlier version of an object: no node can stop a put that the store is holding.
+To pass over every chunk that cannot be decrypted would let a wrong key cost data in silence. But a chunk's name gives its writer and its indexes. If readable chunks of that writer or a later one have them all, it can add nothing.
+A late snapshot or index still needs its key, since nothing else may have what it holds.
 
 **Cost.** One more put of the head for each change of key.
 
-**Tests.** `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` is expected to fail.
+**Tests.** `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` was marked, and `TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces` guards the other side.

@@ -15,7 +15,6 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -270,7 +269,6 @@ func TestRekeyStopsOnceTheOldKeyFileIsPutBack(t *testing.T) {
 }
 
 func TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate(t *testing.T) {
-	known.Bug(t, "N22", "wrong encryption key")
 	l := newEncryptedLeader(t)
 	deposed := l.CopyBucket()
 	deposed.Run(1, 3)
@@ -285,5 +283,23 @@ func TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate(t *testing.T) {
 	l.Opts.Keys = crypttest.Ring(t, "new")
 	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces(t *testing.T) {
+	for _, given := range []string{"old", "new"} {
+		l := newEncryptedLeader(t)
+		l.Run(1, 3)
+		l.TakeOver()
+		nameKeys(l, "new", "old")
+		l.Run(3, 8)
+		var listed []Listed
+		for _, o := range Must(l.Bucket.List(l.Ctx, objname.ChunksPrefix)) {
+			listed = append(listed, Listed{Object: o})
+		}
+		l.Opts.Keys = crypttest.Ring(t, given)
+		if _, err := l.Reader().DescribeChunksButOrphans(l.Ctx, listed); !errors.Is(err, crypt.ErrWrongKey) {
+			t.Errorf("with only the %s key: %v", given, err)
+		}
 	}
 }

@@ -245,7 +245,7 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []archive.DataObject
 		}
 	}
 	b.Options().Logger.Info("reading the chunks' footers", "objects", len(listed))
-	chunks, err := b.DescribeChunks(ctx, listed)
+	chunks, err := b.DescribeChunksButOrphans(ctx, listed)
 	if err != nil {
 		return err
 	}
