@@ -166,7 +166,7 @@ func (p *Plan) checkNoOtherLoss() error {
 			"Run this again once each has logged `saved the log in the bucket`. If they never will, give --accept-loss", ErrLoss, saving)
 	}
 	var why string
-	switch noneGivenUp := len(p.roll.unheard()) == 0; {
+	switch noneGivenUp := p.roll.lacksOnlyGuests(); {
 	case p.survivors.Stranded || p.hasGap() && noneGivenUp:
 		why = fmt.Sprintf("%v, but nothing that survives leads there", p.survivors.Lost)
 	case noneGivenUp && !p.endIsProved():

@@ -130,7 +130,16 @@ func (r *roll) unheard() []string {
 func (r *roll) leftWithNothing(n head.Node) bool {
 	// A guest writes no record. But it needs a cluster that runs.
 	mayBeGuest := n.HasPass && slices.ContainsFunc(r.records, func(other head.Node) bool { return !other.Left })
-	return n.Left && !mayBeGuest && (n.Holds.Compare(n.Seen.Tip) <= 0 || n.Holds.Compare(r.kept) <= 0)
+	return !mayBeGuest && r.heldNoMoreAsItLeft(n)
+}
+
+func (r *roll) heldNoMoreAsItLeft(n head.Node) bool {
+	return n.Left && (n.Holds.Compare(n.Seen.Tip) <= 0 || n.Holds.Compare(r.kept) <= 0)
+}
+
+// lacksOnlyGuests reports whether every unheard node has left cleanly. A guest uploads nothing, so to give one up explains no gap.
+func (r *roll) lacksOnlyGuests() bool {
+	return !slices.ContainsFunc(r.unheard(), func(name string) bool { return !r.heldNoMoreAsItLeft(r.record(name)) })
 }
 
 // isCurrent reports whether l has all that its node holds.

@@ -146,3 +146,19 @@ func TestNoPlanIsMadeWithoutALogThatCannotBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestGivingUpANodeThatMayBeAGuestIsNoConsentToAGap(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){
+		"it has seen a flush that is gone": func(r *ruin) {
+			r.write(true)
+			r.record("a", head.Node{})
+			r.saveLog("a")
+			r.mark.Tip.Index, r.mark.Tip.Revision, r.mark.Counter = r.mark.Tip.Index+5, r.mark.Tip.Revision+5, r.mark.Counter+1
+			r.record("stopped", head.Node{Left: true, HasPass: true})
+		},
+	}, func(r *ruin) {
+		if _, err := r.survey(Options{GiveUp: []string{"stopped"}}); !errors.Is(err, ErrLoss) {
+			r.Errorf("got %v", err)
+		}
+	})
+}
