@@ -1,9 +1,12 @@
-# known-J26: Nodes with a round trip of over two seconds never connect
+# known-J26: Nodes with a round trip of over two seconds never connected
 
-**Open.** Found by reading. No fix has been tried.
+Found by reading.
 
-**How it shows.** A peer whose first answer takes 2.5 s is never reached.
+**Cause.** Connecting and each step of the handshake had a limit of two seconds, at both ends. So had a stream's first byte, which comes a round trip after the welcome.
 
-**Cause.** Each step of the handshake has a limit of two seconds.
+**Fix.** Each may take five seconds. A longer limit alone would notice a healed partition later. So until TLS is set up, another try begins every two seconds beside the slow one (`transport/reach.go`).
+Only one of them says hello, since a second hello would replace the first one's stream.
 
-**Test.** `TestPeersConnectThoughARoundTripTakesOverTwoSeconds` in internal/replication/transport is marked, and runs with `-known`.
+**Cost.** A cut between the hello and the welcome is noticed three seconds later. A stranger's silent connection is kept that much longer, within the same bound on their number. A round trip of over five seconds still fails.
+
+**Test.** `TestPeersConnectThoughARoundTripTakesOverTwoSeconds` in internal/replication/transport. It delayed only the listener's first answer, which hid the listener's own limits. It now delays every byte.

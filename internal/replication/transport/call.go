@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -39,14 +38,12 @@ func (t *Transport) Call(ctx context.Context, to string, question []byte) ([]byt
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	conn, err := (&net.Dialer{Timeout: roundTripMax}).DialContext(ctx, "tcp", address)
+	config := t.config.Credentials.tls.Clone()
+	config.NextProtos = []string{callProtocol}
+	sock, secure, err := reach(ctx, address, config)
 	if err != nil {
 		return nil, err
 	}
-	closeWhenDone(ctx, conn)
-	sock, config := &socket{Conn: conn}, t.config.Credentials.tls.Clone()
-	config.NextProtos = []string{callProtocol}
-	secure := tls.Client(sock, config)
 	if _, err := t.greet(ctx, secure, to); err != nil {
 		return nil, fmt.Errorf("greet %s: %w", address, err)
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -17,10 +16,6 @@ import (
 )
 
 const (
-	// roundTripMax is how long connecting may take, and then the TLS handshake.
-	// The kernel repeats a lost SYN after a second, so a healed partition is noticed sooner.
-	roundTripMax = silenceMax
-
 	redialDelayMin = 5 * time.Millisecond
 	redialDelayMax = 250 * time.Millisecond
 )
@@ -113,13 +108,10 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	l.abort = abort
 	t.mu.Unlock()
 
-	conn, err := (&net.Dialer{Timeout: roundTripMax}).DialContext(ctx, "tcp", address)
+	sock, secure, err := reach(ctx, address, t.config.Credentials.tls)
 	if err != nil {
 		return false, err
 	}
-	closeWhenDone(ctx, conn)
-	sock := &socket{Conn: conn}
-	secure := tls.Client(sock, t.config.Credentials.tls)
 	incarnation, err := t.greet(ctx, secure, l.name)
 	if err == nil {
 		err = sock.holdWrites()

@@ -54,7 +54,11 @@ func (s *socket) read(p []byte) (int, error) {
 	}
 	if s.reader.Buffered() == 0 {
 		s.beforeIO()
-		if err := s.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
+		timeout := s.timeout
+		if s.received == 0 {
+			timeout = max(timeout, roundTripMax) // a dialler is silent until the welcome reaches it
+		}
+		if err := s.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 			return 0, err
 		}
 	}
