@@ -189,7 +189,11 @@ func TestHeirsThatSleptForALeaseConfirmNothingWithoutTheBucket(t *testing.T) {
 		w.runFor(w.config.Lease * 11 / 10)
 		resume()
 		w.expectNoWrites(w.config.Lease)
-		w.expect(w.turnsTaken > 0, "there is an heir")
+		for _, n := range rest {
+			s := n.process.replica.Status()
+			w.expect(s.LineOpen && s.Route.Leader == "", "each is in the line, and has lost the leader")
+		}
+		w.expect(w.turnsTaken == 0, "neither wastes a turn")
 		heal()
 		w.awaitService(mendLimit, rest...)
 		old.start()

@@ -60,7 +60,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "if !m.holdsTip(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
-		{"replication/protocol/voters.go", "wanted = nil // the quorum", "// the quorum"}}},
+		{"replication/protocol/voters.go", "return nil, l.agreement.replicas", "return wanted, l.agreement.replicas"}}},
 	{name: "the leader speaks for its followers", story: "TestOneNodeChangesNoSetting", edits: []edit{
 		{"replication/protocol/settings.go", "range asked[1:]", "range asked[:1]"}}},
 	{name: "the nodes that are present speak for all", story: "TestOneNodeChangesNoSetting", edits: []edit{
@@ -108,13 +108,13 @@ var mistakes = []mistake{
 	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
 		{"replication/protocol/lease.go", "v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
-		{"replication/protocol/stepdown.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+		{"replication/protocol/rehearsal.go", "r.read && l.head.Counter > r.counter && l.landedSent >= r.at", "true"}}},
 	{name: "a winner that heard late goes on bidding", story: "TestAWinnerThatHeardLateOfItsWin", edits: []edit{
 		{"replication/protocol/lead.go", "m.vacancy = nil", ""}}},
 	{name: "a hand-over waits for all but the head", story: "TestALeaderThatCannotPutTheHeadDoesNotHandOver", edits: []edit{
-		{"replication/protocol/stepdown.go", " && l.head.Counter > a.counter", ""}}},
+		{"replication/protocol/rehearsal.go", " && l.head.Counter > r.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
-		{"replication/protocol/stepdown.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
+		{"replication/protocol/rehearsal.go", "r.read && l.head.Counter > r.counter && l.landedSent >= r.at", "l.head.Counter > r.counter"}}},
 	{name: "an expiry leaves its keys", seed: 17, edits: []edit{
 		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{

@@ -2,6 +2,8 @@ package sim
 
 func init() { mistakes = append(mistakes, outageMistakes...) }
 
+var noRehearsal = edit{"replication/protocol/voters.go", "} else if l.mayBeginChange() {", "} else {"}
+
 var outageMistakes = []mistake{
 	{name: "the outage lease never ends", story: "TestAQuorumConfirmsWritesUntilTheOutageLeaseEnds/down", edits: []edit{
 		{"replication/protocol/outage.go", "l.leased() || l.outageLeaseLeft() > 0 &&", "l.leased() ||"}}},
@@ -22,7 +24,15 @@ var outageMistakes = []mistake{
 	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
 		{"replication/protocol/outage.go", "return 10", "return 3"}}},
 	{name: "a voter is dropped in an outage, before the lease lapses", story: "TestAFollowerThatStallsAsAnOutageBegins", edits: []edit{
-		{"replication/protocol/outage.go", "l.uploads[0].failures > 1", "false"}}},
+		{"replication/protocol/outage.go", "l.uploads[0].failures > 1", "false"}, noRehearsal}},
+	{name: "the voters change without a rehearsal", story: "TestTwoVotersAreAQuorumThoughOnePausedEarly", edits: []edit{noRehearsal}},
+	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 1, edits: []edit{noRehearsal}},
+	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
+		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
+	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{
+		{"replication/replica/restore.go", "case !d.shelving && unshelved", "case a.Quota.MemoryBytes == 0:\ncase !d.shelving && unshelved"}}},
+	{name: "the quorum changes while a backlog drains", story: "TestWritesGoOnThoughAChangeOfReplicasIsDueWhile", edits: []edit{
+		{"replication/protocol/voters.go", " || len(l.spill.chunks) > 0", ""}}},
 	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{
 		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
 	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 )
 
 func TestWritesGoOnThoughAChangeOfReplicasFallsDueInAnOutage(t *testing.T) {
-	known.Bug(t, "replication-B1", "no write was confirmed for .*, over 3s")
 	tellWithOutageLease(t, outagePlan(4, time.Hour), func(w *world) {
 		flags := w.settings()
 		flags.Replicas = 5
@@ -30,8 +30,23 @@ func TestWritesGoOnThoughAChangeOfReplicasFallsDueInAnOutage(t *testing.T) {
 	})
 }
 
+func TestWritesGoOnThoughAChangeOfReplicasIsDueWhileABacklogDrains(t *testing.T) {
+	tellWithOutageLease(t, spillPlan(4), func(w *world) {
+		fallDue := w.prepareChangeOfReplicas()
+		heal := refusedPuts(w, nil)
+		w.runFor(second)
+		fallDue()
+		w.longestGap = 0
+		w.spillFor(30 * second)
+		w.holder().limitBucketLink(200 << 10)
+		heal()
+		w.until("the change is made", func() bool { return w.head.Replicas != w.config.Replicas })
+		w.expectGap(second, 3*second)
+		w.roll(nil, w.nodes...)
+	})
+}
+
 func TestTwoVotersAreAQuorumThoughOnePausedEarlyInAnOutage(t *testing.T) {
-	known.Bug(t, "replication-B4", "does not serve")
 	p := outagePlan(3, time.Hour)
 	p.config.Lease = 15 * second
 	tellWithOutageLease(t, p, func(w *world) {
@@ -56,7 +71,6 @@ func TestTwoVotersAreAQuorumThoughOnePausedEarlyInAnOutage(t *testing.T) {
 }
 
 func TestAnHeirServesThoughItWasAwayForALease(t *testing.T) {
-	known.Bug(t, "outages-P2", "does not serve")
 	tellOfHeirs(t, linePlan(), always, func(w *world) {
 		w.idle = true
 		leader := w.holder()
@@ -69,6 +83,70 @@ func TestAnHeirServesThoughItWasAwayForALease(t *testing.T) {
 		w.awaitService(10*second, rest...)
 		heal()
 		leader.start()
+		w.idle = false
+	})
+}
+
+// Some of these cuts leave the heir time to take its turn, and none to hear a quorum.
+func TestAnHeirWhoseTimesRunOutAsItTakesItsTurnGivesWay(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 5} {
+		p := outagePlan(nodes, time.Hour)
+		p.config.Replicas, p.linkLatency = nodes, 20*ms
+		for short := 100 * ms; short <= 400*ms; short += 50 * ms {
+			t.Run(fmt.Sprint(nodes, " nodes and ", short), func(t *testing.T) {
+				tellOfHeirs(t, p, always, func(w *world) {
+					w.idle = true
+					leader := w.holder()
+					rest, heal := w.others(leader), bucketOutage(w, nil)
+					w.runFor(w.config.Lease)
+					reconnect := w.isolate(rest[0])
+					w.runFor(w.config.Lease - short)
+					leader.kill()
+					reconnect()
+					w.finely("there is an heir", func() bool { return w.turnsTaken > 0 })
+					w.after(pick(w.dice, 0, 100*ms), pause(w, w.holder()))
+					w.awaitService(3*second, rest...)
+					heal()
+					leader.start()
+					w.idle = false
+				})
+			})
+		}
+	}
+}
+
+func TestReadsGoOnThoughTheLeaderStallsAfterTheOutageLeaseHasEnded(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{0, 8 * second} {
+		t.Run(length.String(), func(t *testing.T) {
+			tellOfHeirs(t, outagePlan(3, length), auto, func(w *world) {
+				leader, heal := w.holder(), bucketOutage(w, nil)
+				w.runFor(10 * second)
+				resume := pause(w, leader)
+				w.runFor(600 * ms)
+				resume()
+				w.runFor(2 * second)
+				w.requireReads()
+				w.expect(!leader.process.replica.Status().LineOpen, "the line is shut")
+				heal()
+			})
+		})
+	}
+}
+
+// It has yet to notice the outage, so it sets out to shut the line as its voters fall silent.
+func TestAnHeirReplacesALeaderThatGoesDeafAsAnOutageBegins(t *testing.T) {
+	p := linePlan()
+	p.config.Lease = 15 * second
+	tellOfHeirs(t, p, always, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		leader := w.holder()
+		heal := both(bucketOutage(w, nil), deafness(w, leader))
+		w.awaitService(3*second, w.others(leader)...)
+		heal()
 		w.idle = false
 	})
 }
@@ -86,7 +164,6 @@ func TestAnHeirServesThoughItsLeaderDiesAsAnOutageBegins(t *testing.T) {
 }
 
 func TestTheLineOpensThoughAVoterDiesAsAnOutageBegins(t *testing.T) {
-	known.Bug(t, "known-N26", "not so: the line is open")
 	p := outagePlan(5, time.Hour)
 	p.config.Replicas = 5
 	tellOfHeirs(t, p, auto, func(w *world) {
@@ -117,17 +194,31 @@ func TestALeaderKeepsItsVotersUnderAFloodOverSlowLinks(t *testing.T) {
 	})
 }
 
-// Any change to the protocol may reshuffle this seed and the next, so they run only with -known.
+// No node of the simulation has a quota, unless its story gives it one.
 func TestAFollowerInALongRestoreKeepsWithinItsMemory(t *testing.T) {
-	known.SlowBug(t, "known-N36", "out of memory")
-	if _, err := runSeed(78003261, nil); err != nil {
-		t.Fatal(err)
-	}
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.config.RecentBytes, p.valueBytes, p.requestGap = 8<<10, 4<<10, 8, 25*ms
+	p.memoryBytes = p.memoryNeeded()
+	tell(t, p, func(w *world) {
+		away := w.follower().process
+		away.pause()
+		w.runFor(5 * second)
+		away.node.weather.refusesReads = true
+		away.resume()
+		w.runFor(60 * second)
+		w.expect(away.replica.Status().Restoring, "it is still restoring")
+		w.clearWeather()
+	})
 }
 
-func TestABacklogDrainsThoughUploadsOnlyKeepPaceWithTheWrites(t *testing.T) {
-	known.SlowBug(t, "known-N37", "still has a backlog on its disk")
-	if _, err := runSeed(98037833, nil); err != nil {
-		t.Fatal(err)
-	}
+func TestABacklogDrainsThoughTheDisksOnlyKeepPaceWithTheWrites(t *testing.T) {
+	p := outagePlan(3, time.Hour)
+	p.config.WindowBytes, p.config.FlushInterval, p.diskLatency, p.valueBytes = 2<<10, 10*second, 35*ms, 8
+	tellWithOutageLease(t, p, func(w *world) {
+		heal := refusedPuts(w, nil)
+		w.runFor(6 * second)
+		w.expect(w.spilledBytes() > 0, "there is a backlog")
+		heal()
+		w.await(15*second, w.ailment)
+	})
 }

@@ -37,7 +37,16 @@ var successionMistakes = []mistake{
 	{name: "an heir has an outage lease of its own", story: "TestHeirsShareOneOutageLease", edits: []edit{
 		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
 	{name: "an heir forgets when a quorum was last heard", story: "TestHeirsThatSleptForALease", edits: []edit{
-		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
+		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"},
+		{"replication/protocol/heir.go", " || !m.wouldInheritLease()", ""}}},
+	{name: "a voter that was away for a lease takes a turn", story: "TestAnHeirServesThoughItWasAwayForALease", edits: []edit{
+		{"replication/protocol/heir.go", " || !m.wouldInheritLease()", ""}}},
+	{name: "a deaf leader shuts the line", story: "TestAnHeirReplacesALeaderThatGoesDeaf", edits: []edit{
+		{"replication/protocol/succession.go", "case !l.hearsVoters():", "case false:"}}},
+	{name: "an heir that has no outage lease stays", story: "TestAnHeirWhoseTimesRunOut", edits: []edit{
+		{"replication/protocol/stepdown.go", "if l.inheritedNothing() {", "if false {"}}},
+	{name: "an heir that has no outage lease takes its voters' away", story: "TestAnHeirWhoseTimesRunOut", edits: []edit{
+		{"replication/protocol/succession.go", " || !l.hasTimesToTell()", ""}}},
 	{name: "an heir that has lost its turn asks for the next at once", story: "TestFourHeirsOnSlowLinks", edits: []edit{
 		{"replication/protocol/leaderless.go", ", v.yieldUntil)", ")"}}},
 	{name: "a voter forgets the outage lease at an heir's first word", story: "TestTheOutageLeaseOutlastsAnHeir", edits: []edit{
@@ -47,7 +56,7 @@ var successionMistakes = []mistake{
 	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
 		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}}},
 	{name: "a bound leader sets out to change its voters as an outage begins", story: "TestAVoterThatDiesEarly", edits: []edit{
-		{"replication/protocol/outage.go", " || l.bound())", ")"}}},
+		{"replication/protocol/outage.go", " || l.bound())", ")"}, noRehearsal}},
 	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
 		{"replication/protocol/liveness.go", " || m.bound() && m.head.Voters.Contains(m.Self)", ""}}},
 	{name: "a guest is given a vote", story: "TestAGuestGetsNoVote", edits: []edit{

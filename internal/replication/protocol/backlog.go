@@ -52,7 +52,9 @@ func (l *leader) planSpill() {
 	}
 	b.spilled = l.spill.size
 	b.disksFull = pressing && l.disksLackRoom()
-	draining := l.cut.Index < l.spill.last().Index
+	// The newest chunk may have had no chance to go up. If that counted, each chunk would call for the next.
+	n := len(l.spill.chunks)
+	draining := n > 0 && l.cut.Index < l.spill.chunks[n-1].After.Index
 	if (outage || draining) && !b.disksFull && l.unspilledSize(l.shown) >= l.spillChunkBytes() {
 		l.spill.through = l.spillChunkEnd(l.shown)
 	}

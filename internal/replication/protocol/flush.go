@@ -20,6 +20,8 @@ type flusher struct {
 	lastPut    MonoTime
 	stalledFor time.Duration // since then
 
+	rehearsedOver uint64 // the counter of a head that a rehearsal waits to see replaced
+
 	inlineUploaded bool     // the inline chunks have their objects, and no more will be cut
 	shedAt         MonoTime // not before
 }
@@ -148,7 +150,7 @@ func (l *leader) updateHead(urgent bool) {
 	}
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
 	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
-	asked := l.asked != nil && l.asked.counter == l.head.Counter
+	asked := l.rehearsedOver == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
 		return
 	}

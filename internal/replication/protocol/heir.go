@@ -67,7 +67,7 @@ func (m *Machine) yieldToHeir(s *Seal) {
 // It passes over the turns that any of them has sealed, which that voter could not follow.
 func (m *Machine) nextTurn() entry.Epoch {
 	award, ready, sealed := m.inLine(), 1, max(m.epoch, m.sealed)
-	if award == 0 || !m.mayBeHeir() {
+	if award == 0 || !m.mayBeHeir() || !m.wouldInheritLease() {
 		return 0
 	}
 	for _, p := range m.peers {
@@ -81,6 +81,22 @@ func (m *Machine) nextTurn() entry.Epoch {
 		}
 	}
 	return 0
+}
+
+// wouldInheritLease reports whether the times that this node has last heard would let it commit. One that
+// was away for a lease leaves the turn to a voter that was not.
+func (m *Machine) wouldInheritLease() bool {
+	return m.now < min(m.line.Until, m.line.QuorumAt+m.head.Lease)
+}
+
+// inheritedNothing reports whether those times ran out before this heir could serve. Another voter may have later ones.
+func (l *leader) inheritedNothing() bool {
+	return l.unclaimed() && l.committed == 0 && l.inheritedLeaseLeft() == 0
+}
+
+// hasTimesToTell is false while this heir's times may be worse than those that its voters have from its predecessor.
+func (l *leader) hasTimesToTell() bool {
+	return !l.unclaimed() || l.outage.quorumAt >= l.since && !l.inheritedNothing()
 }
 
 // closedForHeir is closedBy for an heir. Only a voter that is in the line answers one.

@@ -57,6 +57,8 @@ func (l *leader) tendLine() {
 			l.line.Award, s.ledWall = l.head.Award.ID, l.wall
 			l.logger.Info("the line of succession is open", "epoch", l.epoch)
 		}
+	case !l.hearsVoters():
+		s.shutProbe = 0 // it cannot get free, and voters that still hear it must be able to replace it
 	case s.shutProbe == 0:
 		if l.win.announced && !l.wantsLine() {
 			s.shutProbe, l.probeWanted = l.probe+1, true
@@ -114,6 +116,8 @@ func (l *leader) lineObstacle() string {
 		return "there is no voter to spare"
 	case l.zoneIsNeeded():
 		return "the loss of one zone would leave no quorum"
+	case !l.leased() && l.outageLeaseLeft() == 0:
+		return "the outage lease has ended"
 	case l.change != nil || l.agreement.keep.OutageLease != h.Keep.OutageLease:
 		return "the voters or the settings are changing"
 	case l.epoch+2*head.ReplicasMax > h.Award.Last, l.succession.excludes && !l.putsFail():
@@ -165,7 +169,7 @@ func (l *leader) lineFor(p *peer) Line {
 	if !l.bound() || l.succession.shutProbe != 0 {
 		return Line{}
 	}
-	if p.ack.At == 0 || p.member != p.process {
+	if p.ack.At == 0 || p.member != p.process || !l.hasTimesToTell() {
 		return Line{Award: l.line.Award}
 	}
 	shift := p.ack.At - l.now

@@ -59,11 +59,10 @@ func (a *app) Defer(after entry.Position, e *entry.Entry) {
 	switch {
 	case d.run == nil, d.run.Last() != after:
 		d.restart(after)
-	case a.Quota.MemoryBytes == 0:
 	case !d.shelving && unshelved == 0 && d.run.Bytes() > room/shelveShare:
 		a.shelveRun()
 	case d.shelving && d.run.Bytes() < a.BacklogBytes: // one flush can bring so much at once, and frees it in the log
-	case unshelved+d.run.Bytes() > room:
+	case unshelved+d.run.Bytes() > room && a.Quota.MemoryBytes != 0:
 		d.restart(after)
 	}
 	d.run.Add(e)

@@ -96,7 +96,7 @@ type state struct {
 type mistakes struct {
 	opensEarly, namesUncommitted, headVouches, freeAtOnce, sealsWhileShut                                   bool
 	heirSealsOneEpoch, bidSealsOneEpoch, boundHolderCloses, heirStartsFree, heirKeepsOwnLog, restartedSeals bool
-	trustsOldDisk, lendsUncommitted, guestDropsOwnLog                                                       bool
+	trustsOldDisk, lendsUncommitted, guestDropsOwnLog, reopenedKeepsAnswers                                 bool
 }
 
 func (s *state) confirm(l log) {
@@ -210,6 +210,7 @@ func (s *state) leaderSteps(m mistakes, i int8, step stepper) {
 	covered := committed >= max(n.opening, s.head.tip.length, n.put.tip.length) || m.opensEarly
 	step(!n.open && covered && n.epoch < lastTurn && s.left.openings > 0, func(s *state, n *node) { s.left.openings, n.open = s.left.openings-1, true })
 	step(n.open && claimed, func(_ *state, n *node) { n.shutting = true })
+	step(n.shutting, func(_ *state, n *node) { n.shutting, n.shutHeard = false, n.shutHeard && m.reopenedKeepsAnswers })
 	step(n.shutting && (n.shutHeard || m.freeAtOnce), func(_ *state, n *node) { n.open, n.shutting, n.shutHeard = false, false, false })
 }
 
@@ -348,7 +349,7 @@ func TestHeirsAndBiddersKeepOneHistory(t *testing.T) {
 func TestTheModelCatchesEachMistake(t *testing.T) {
 	for m, b := range map[mistakes]bounds{
 		{opensEarly: true}: oneHeir, {namesUncommitted: true}: oneHeir, {headVouches: true}: oneHeir,
-		{freeAtOnce: true}: oneHeir, {sealsWhileShut: true}: oneHeir, {heirKeepsOwnLog: true}: oneHeir,
+		{freeAtOnce: true}: oneHeir, {sealsWhileShut: true}: oneHeir, {heirKeepsOwnLog: true}: oneHeir, {reopenedKeepsAnswers: true}: oneHeir,
 		{heirSealsOneEpoch: true}: twoHeirs, {heirStartsFree: true}: twoHeirs,
 		{bidSealsOneEpoch: true}: heirAndBid, {boundHolderCloses: true}: heirAndBid,
 		{restartedSeals: true}: restart, {trustsOldDisk: true}: crash,
