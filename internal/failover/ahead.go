@@ -32,7 +32,7 @@ type Ahead struct {
 // tag then goes to the Channel's function once the attempt has ended. The call must not be a Lock or a Campaign.
 func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, request, tag any) bool {
 	r := c.retrier
-	a.retrier, a.ctx, a.method, a.request, a.began, a.attempt.cluster = r, ctx, method, request, time.Now(), &r.cluster
+	a.retrier, a.ctx, a.method, a.request, a.began, a.attempt.findings = r, ctx, method, request, time.Now(), &r.findings
 	if requestid.TakesID(method, request) {
 		w := r.newWrite(method, request)
 		if w.adoptID(ctx) != nil || !w.given && !w.tryNewID(ctx) {

@@ -234,6 +234,10 @@ func (s *subConn) serve() error {
 	s.conn.Store(conn)
 	defer s.conn.Store(nil)
 	s.report(balancer.SubConnState{ConnectivityState: connectivity.Ready})
+	conn.OnGoAway = func() {
+		s.conn.Store(nil)
+		s.report(balancer.SubConnState{ConnectivityState: connectivity.Idle})
+	}
 	conn.Serve()
 	return nil
 }

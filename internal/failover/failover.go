@@ -49,9 +49,7 @@ type Retrier struct {
 	lastWriteTook              atomic.Int64 // a time.Duration
 	seenWithToken, seenWithout atomic.Pointer[seenRevision]
 	accepted                   tokenSet
-	// cluster is the one that the first call went to. It binds the further connections
-	// that etcd's client makes with the same options, for calls about one node.
-	cluster atomic.Uint64
+	findings                   findings
 
 	makeTurns sync.Once
 	turns     chan struct{} // see awaitTurn

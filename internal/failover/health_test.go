@@ -129,7 +129,7 @@ func TestNoProbeIsDueOnceEveryRequestIsAnswered(t *testing.T) {
 	if call.Done(balancer.DoneInfo{}); isDue() {
 		t.Error("a probe is due after the answer")
 	}
-	stream := &attempt{cluster: new(atomic.Uint64)}
+	stream := &attempt{findings: new(findings)}
 	_, _ = k.Pick(balancer.PickInfo{Ctx: context.WithValue(t.Context(), attemptKey{}, stream)})
 	stream.asked()
 	if stream.received(false, false); isDue() {

@@ -29,7 +29,7 @@ const (
 
 // An attempt is what one copy of a call and the picker tell each other.
 type attempt struct {
-	cluster   *atomic.Uint64        // the Retrier's
+	findings  *findings             // the Retrier's
 	avoid     *node                 // failed the copy before
 	picked    atomic.Pointer[node]  // stays nil if the copy was never sent
 	floor     atomic.Pointer[floor] // is set once picked is, as is pool
@@ -38,6 +38,14 @@ type attempt struct {
 
 	cancel   context.CancelFunc // ends a stream's copy
 	diverted atomic.Bool        // the pool has done that, so that it goes on at another node
+}
+
+// findings are what pickers tell a Retrier.
+type findings struct {
+	// cluster is the one that the first call went to. It binds the further connections
+	// that etcd's client makes with the same options, for calls about one node.
+	cluster atomic.Uint64
+	oneNode atomic.Bool // the last call had no choice
 }
 
 type attemptKey struct{}
@@ -121,13 +129,16 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	}
 	a, ok := info.Ctx.Value(attemptKey{}).(*attempt)
 	if !ok {
-		a = &attempt{cluster: new(atomic.Uint64)}
+		a = &attempt{findings: new(findings)}
 	}
-	if a.cluster.Load() == 0 {
-		a.cluster.CompareAndSwap(0, k.cluster)
+	if a.findings.cluster.Load() == 0 {
+		a.findings.cluster.CompareAndSwap(0, k.cluster)
 	}
-	if a.cluster.Load() != k.cluster {
+	if a.findings.cluster.Load() != k.cluster {
 		return balancer.PickResult{}, ErrOtherCluster
+	}
+	if one := len(k.subs) == 1; a.findings.oneNode.Load() != one {
+		a.findings.oneNode.Store(one)
 	}
 	n := k.leader
 	if n == nil || info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {

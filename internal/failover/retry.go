@@ -60,7 +60,7 @@ func (l *retryLoop) begin(ctx context.Context) context.Context {
 		l.last, l.lastBegan = &a.attempt, a.began
 		return context.WithValue(ctx, attemptKey{}, l.last)
 	}
-	next := &attempt{cluster: &l.retrier.cluster}
+	next := &attempt{findings: &l.retrier.findings}
 	if l.last != nil {
 		next.avoid = l.last.picked.Load()
 	}

@@ -182,7 +182,7 @@ func (s *stream) followAffinity() {
 	s.mu.Lock()
 	s.followedAt = time.Now()
 	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.WithValue(s.ctx, attemptKey{}, &attempt{cluster: &s.loop.retrier.cluster}), promptAnswer)
+	ctx, cancel := context.WithTimeout(context.WithValue(s.ctx, attemptKey{}, &attempt{findings: &s.loop.retrier.findings}), promptAnswer)
 	defer cancel()
 	call, err := s.openOther(ctx, new(grpc.StreamDesc), pb.Maintenance_Status_FullMethodName)
 	if err == nil && call.SendMsg(new(pb.StatusRequest)) == nil && call.RecvMsg(new(pb.StatusResponse)) == nil {

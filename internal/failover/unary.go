@@ -144,7 +144,11 @@ func hasID(ctx context.Context) bool {
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
 // that began each write with the least would send it more copies than writes.
 func (r *Retrier) copyTimeout() time.Duration {
-	return min(max(2*time.Duration(r.lastWriteTook.Load()), copyTimeoutMin), firstCopyTimeoutMax)
+	least := copyTimeoutMin
+	if r.findings.oneNode.Load() { // if that stops, it finishes the first copy and takes no other
+		least = finishTimeout
+	}
+	return min(max(2*time.Duration(r.lastWriteTook.Load()), least), firstCopyTimeoutMax)
 }
 
 // unappliableID has a revision that no cluster reaches, so a write under it is never applied, and never in

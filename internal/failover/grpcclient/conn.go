@@ -43,6 +43,10 @@ const (
 
 // A Conn is a grpc.ClientConnInterface on one socket. One goroutine reads that, and one writes it.
 type Conn struct {
+	// OnGoAway may be set before Serve. The reader calls it when the node says that it is stopping, and the calls
+	// that are under way go on until the socket is closed. Without it they end at once.
+	OnGoAway func()
+
 	socket            net.Conn
 	scheme, authority string
 	ended             func(tags []any)
@@ -52,7 +56,8 @@ type Conn struct {
 	in        *http2.Framer
 	decoder   *hpack.Decoder
 	trailers  trailers
-	received  int // bytes not yet given back to the window
+	received  int  // bytes not yet given back to the window
+	dismissed bool // a GOAWAY has come
 	unflushed []Shortcut
 	tags      []any // that ended has yet to be given
 
@@ -111,6 +116,9 @@ func (c *Conn) Serve() {
 		var frame http2.Frame
 		if frame, err = c.in.ReadFrame(); err == nil {
 			err = c.handle(frame)
+		}
+		if err == nil && c.dismissed && (c.OnGoAway == nil || c.idle()) {
+			err = errors.New("the node is stopping")
 		}
 	}
 	c.socket.Close()
@@ -179,11 +187,20 @@ func (c *Conn) handle(frame http2.Frame) error {
 			c.finish(s, s.resetError(f.ErrCode))
 		}
 	case *http2.GoAwayFrame:
-		return errors.New("the node is stopping")
+		if !c.dismissed && c.OnGoAway != nil {
+			c.OnGoAway()
+		}
+		c.dismissed = true
 	default:
 		return c.handleControl(frame)
 	}
 	return nil
+}
+
+func (c *Conn) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.streams) == 0
 }
 
 func (c *Conn) find(id uint32) *stream {
