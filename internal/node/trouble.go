@@ -13,16 +13,18 @@ func (p *deps) trouble() (texts []string, stopsWrites bool) {
 	return trouble.Texts(), trouble.Level() == admin.Stopped
 }
 
-// shareTrouble tells the other nodes of this one's trouble while it holds the lease, and then once that it is over.
+// shareTrouble tells of this node's trouble, and then once that it is over. The holder of the lease tells all the others, and they tell it.
 func (m *member) shareTrouble(ctx context.Context) {
 	var last admin.Level
 	every(ctx, admin.TellInterval, func() {
 		trouble := m.admin.SharedTrouble()
 		message := &wire.Trouble{Level: uint64(trouble.Level()), Text: trouble.String()}
-		if (last != 0 || message.Level != 0) && m.Status().Holder() == m.Protocol.Self {
+		if holder := m.Status().Holder(); last != 0 || message.Level != 0 {
 			m.do(func() {
 				for name := range m.roster.up {
-					(*env)(m).Send(name, message)
+					if holder == m.Protocol.Self || name == holder.Name {
+						(*env)(m).Send(name, message)
+					}
 				}
 			})
 		}

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -15,54 +17,43 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 type probed interface {
 	Get(ctx context.Context, path string) ([]byte, error)
 }
 
-// becomesUnready gives a process several times as long as it takes to notice trouble.
-func becomesUnready(t *testing.T, p probed, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	return cluster.Await(ctx, "/readyz to fail", func(context.Context) error {
-		if _, err := p.Get(clustertest.Context(t), "/readyz"); err == nil {
-			return errors.New("it passes")
+func awaitUnready(t *testing.T, p probed, why string) {
+	t.Helper()
+	must(t, cluster.Await(clustertest.Context(t), "/readyz to say "+why, func(ctx context.Context) error {
+		if _, err := p.Get(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), why) {
+			return cmp.Or(err, errors.New("it passes"))
 		}
 		return nil
-	}) == nil
+	}))
 }
 
 func TestALeaderIsNotReadyWhileNoOtherNodeReachesTheBucket(t *testing.T) {
-	known.SlowBug(t, "N41", "the leader stays ready")
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--lease", "3s"}})
 	leader, err := c.Leader(ctx)
 	must(t, err)
 	for _, n := range c.Others(leader) {
 		must(t, c.Emulator().SetClient(ctx, n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
 	}
-	if !becomesUnready(t, c.Others(leader)[0], clustertest.Patience) {
-		t.Fatal("a follower never noticed")
-	}
-	if !becomesUnready(t, leader, 10*time.Second) {
-		t.Error("the leader stays ready, though nobody could take over from it")
-	}
+	awaitUnready(t, leader, "no other node could take over")
+	must(t, errors.Join(c.Emulator().SetClient(ctx, c.Others(leader)[0].Name, emulator.Settings{}), leader.AwaitReady(ctx)))
 }
 
 func TestAProxyIsNotReadyWhileItCouldNotStartWithItsCertificates(t *testing.T) {
-	known.SlowBug(t, "N41", "the proxy stays ready")
 	own, c := certstest.NewCA(t).Issue("proxy"), clustertest.Start(t, cluster.Config{Nodes: 1})
 	proxy, err := c.AddClientProxy(clustertest.Context(t), c.Endpoints(), "--cert-file", own.CertFile, "--key-file", own.KeyFile, "--insecure-listen")
 	must(t, errors.Join(err, os.WriteFile(own.CertFile, []byte("damaged"), 0o600)))
-	if !becomesUnready(t, proxy, 15*time.Second) {
-		t.Error("the proxy stays ready")
-	}
+	awaitUnready(t, proxy, "--cert-file")
+	must(t, errorOf(proxy.Get(clustertest.Context(t), "/health"))) // by which clients are routed
 }
 
 // `etcdctl endpoint health` reads one key, and lists the alarms.
 func TestEtcdctlsCheckOfHealthFailsWhileWritesHaveStopped(t *testing.T) {
-	known.SlowBug(t, "N41", "it passes for healthy")
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--lease", "1m"}})
 	session := clustertest.Client(t, c.Endpoints()...)
 	must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors}))
@@ -74,16 +65,16 @@ func TestEtcdctlsCheckOfHealthFailsWhileWritesHaveStopped(t *testing.T) {
 	if errorOf(session.Put(brief(), "key", "")) == nil {
 		t.Fatal("writes have not stopped")
 	}
-	if alarms, err := session.AlarmList(brief()); err == nil && len(alarms.Alarms) == 0 && errorOf(session.Get(brief(), "health")) == nil {
-		t.Error("it passes for healthy")
-	}
+	awaitWords(t, func(ctx context.Context) string { return fmt.Sprint(errorOf(session.AlarmList(ctx))) }, "writes have stopped", "no voters")
+	must(t, c.Emulator().Set(ctx, emulator.Settings{}))
+	must(t, cluster.Await(ctx, "the list of alarms", func(ctx context.Context) error { return errorOf(session.AlarmList(ctx)) }))
 }
 
 func TestAReadOnlyNodeThatLacksTheNewKeyIsNotReady(t *testing.T) {
-	known.SlowBug(t, "N42", "it stays ready")
 	ctx, keys := clustertest.Context(t), crypttest.File(t, "old")
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Env: []string{"CAIRN_ENCRYPTION_KEY_FILE=" + keys}})
-	mirror, err := c.AddNode("--read-only", "--encryption-key-file", crypttest.File(t, "old"))
+	mirrorKeys := crypttest.File(t, "old")
+	mirror, err := c.AddNode("--read-only", "--encryption-key-file", mirrorKeys)
 	must(t, errors.Join(err, mirror.AwaitReady(ctx)))
 	crypttest.Write(t, keys, "new", "old")
 	must(t, errorOf(c.AwaitHead(ctx, "the new key", func(h head.Head) bool { return h.Encryption[0] == crypttest.Ring(t, "new").Current() })))
@@ -93,13 +84,12 @@ func TestAReadOnlyNodeThatLacksTheNewKeyIsNotReady(t *testing.T) {
 		}
 		return nil
 	}))
-	if !becomesUnready(t, mirror, 15*time.Second) {
-		t.Error("it stays ready")
-	}
+	awaitUnready(t, mirror, "cannot follow the bucket")
+	crypttest.Write(t, mirrorKeys, "new", "old")
+	must(t, mirror.AwaitReady(ctx))
 }
 
 func TestAProxyLetsACallFinishAsTheLastNodeStops(t *testing.T) {
-	known.SlowBug(t, "N42", "the call through the proxy")
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
 	proxy, err := c.AddClientProxy(ctx, c.Endpoints())
 	must(t, err)

@@ -19,21 +19,32 @@ func (o Options) Check() error {
 // CheckFiles returns an error if a certificate with its key, or a file of CAs, cannot be read or has expired.
 // Empty paths are skipped. The error names the flag, which begins with prefix.
 func CheckFiles(prefix, certFile, keyFile, caFile string) error {
+	return flagNames{prefix + "cert-file", prefix + "key-file", prefix + "trusted-ca-file"}.check(certFile, keyFile, caFile)
+}
+
+// CheckClientFiles is CheckFiles for the flags of a client.
+func CheckClientFiles(certFile, keyFile, caFile string) error {
+	return flagNames{"--cert", "--key", "--cacert"}.check(certFile, keyFile, caFile)
+}
+
+type flagNames struct{ cert, key, ca string }
+
+func (flags flagNames) check(certFile, keyFile, caFile string) error {
 	if certFile != "" {
-		pair, err := FollowPair(prefix+"cert-file and "+prefix+"key-file", certFile, keyFile, nil)
+		pair, err := FollowPair(flags.cert+" and "+flags.key, certFile, keyFile, nil)
 		if err != nil {
 			return err
 		}
 		if end := pair.last.Leaf.NotAfter; time.Now().After(end) {
-			return fmt.Errorf("%scert-file expired at %s", prefix, end.Format(time.RFC3339))
+			return fmt.Errorf("%s expired at %s", flags.cert, end.Format(time.RFC3339))
 		}
 	}
 	if caFile == "" {
 		return nil
 	}
-	cas, err := FollowCAs(prefix+"trusted-ca-file", caFile, nil)
+	cas, err := FollowCAs(flags.ca, caFile, nil)
 	if err == nil && !slices.ContainsFunc(cas.last.all, func(ca *x509.Certificate) bool { return time.Now().Before(ca.NotAfter) }) {
-		return fmt.Errorf("every CA in %strusted-ca-file has expired", prefix)
+		return fmt.Errorf("every CA in %s has expired", flags.ca)
 	}
 	return err
 }

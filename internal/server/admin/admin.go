@@ -117,7 +117,8 @@ type Server struct {
 	awaited      atomic.Value // a string
 	certificates atomic.Pointer[error]
 	keyFile      atomic.Pointer[error]
-	told         atomic.Pointer[told]
+	told         sync.Map // of each node's name, its latest told
+	unfollowed   atomic.Pointer[failure]
 	trouble      atomic.Pointer[Problems]
 	stop         context.CancelFunc
 	tasks        sync.WaitGroup

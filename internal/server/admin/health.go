@@ -56,8 +56,9 @@ var (
 	ofKeys       = kind{name: "encryption_key", after: 3 * time.Second} // nor is a file written at one instant
 	ofRoom       = kind{name: "backlog_on_disk"}
 	ofLeader     = kind{name: "at_leader"}
+	ofFollowers  = kind{name: "at_followers", after: 3 * time.Second} // they may be the last to see an outage end
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofKeys, ofLeader}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofKeys, ofLeader, ofFollowers}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -93,6 +94,9 @@ func (v *nodeState) problems() Problems {
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
 		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
+	}
+	if all.Level() < Unsafe { // or else the followers' trouble is likely to be the same
+		all = append(all, v.followersProblem())
 	}
 	if v.Guest {
 		all = append(all, routine.problem(Unsafe, "started without the bucket, and has no vote until that is back"))
@@ -140,6 +144,8 @@ func (v *nodeState) leaseProblem() Problem {
 		return v.outageProblem()
 	case v.LeaseLeft <= 0:
 		return ofLease.problem(Stopped, "the leader lease has run out, and writes wait until it is renewed in the bucket")
+	case len(v.Head.Voters) == 0 && v.RenewalLate && v.BucketFailing && v.bucket.Level >= Unsafe:
+		return ofLease.problem(Stopped, "writes wait for the bucket, since there are no voters")
 	case late:
 		return ofLease.problem(Unsafe, fmt.Sprintf("writes stop in %v unless the leader lease is renewed in the bucket", v.LeaseLeft.Round(time.Second)))
 	}
@@ -158,10 +164,22 @@ func (v *nodeState) backlogProblem() Problem {
 
 // leaderProblem is how a follower knows, since it seldom writes to the bucket itself.
 func (v *nodeState) leaderProblem() Problem {
-	if r := v.told; r != nil && r.from == v.Holder() && time.Since(r.at) < toldFor {
+	if r, ok := v.told[v.Holder().Name]; ok && r.from == v.Holder() && time.Since(r.at) < toldFor {
 		return ofLeader.problem(r.level, "at "+r.from.Name+", which holds the lease: "+r.text)
 	}
 	return Problem{}
+}
+
+// followersProblem is how a leader knows that nobody could take over from it.
+func (v *nodeState) followersProblem() (p Problem) {
+	for _, f := range v.Followers {
+		if r := v.told[f.Name]; r.level >= Unsafe {
+			p = ofFollowers.problem(Unsafe, "no other node could take over; at "+f.Name+": "+r.text)
+		} else if f.Live {
+			return Problem{}
+		}
+	}
+	return p
 }
 
 func (v *nodeState) diskProblem() Problem {
@@ -173,6 +191,8 @@ func (v *nodeState) diskProblem() Problem {
 
 func (v *nodeState) dataProblem() Problem {
 	switch {
+	case v.unfollowed != nil && v.HeadLost == nil && v.bucket.Level < Unsafe:
+		return ofData.problem(Unsafe, "cannot follow the bucket, so its data grows old: "+cause(v.unfollowed))
 	case v.Ready && v.values.Lacking && v.values.Unreadable > 0:
 		return ofData.problem(Unsafe, fmt.Sprintf("loading values from the bucket, of which %d cannot be read: the log says why", v.values.Unreadable))
 	case v.Ready && (!v.values.Warm || v.values.Lacking):

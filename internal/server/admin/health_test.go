@@ -85,16 +85,22 @@ func TestWhatMakesItUnsafeToRestartTheNextNode(t *testing.T) {
 		"": {
 			func(v *nodeState) { v.bucket = throttled },
 			func(v *nodeState) { v.RenewalLate = true },
-			func(v *nodeState) { v.told = &told{head.Member{Name: "deposed"}, Stopped, "x", time.Now()} },
-			func(v *nodeState) { v.told = &told{v.Head.Holder, Stopped, "x", time.Now().Add(-toldFor)} },
+			func(v *nodeState) {
+				v.told = map[string]told{"deposed": {head.Member{Name: "deposed"}, Stopped, "x", time.Now()}}
+			},
+			func(v *nodeState) {
+				v.told = map[string]told{v.Head.Holder.Name: {v.Head.Holder, Stopped, "x", time.Now().Add(-toldFor)}}
+			},
 		},
 		"waiting for a; SlowDown": {func(v *nodeState) { v.Opening, v.WaitingFor, v.bucket = true, "a", throttled }},
 		"writes stop in 9s":       {func(v *nodeState) { v.RenewalLate, v.bucket = true, throttled }},
 		"lease has run out":       {func(v *nodeState) { v.LeaseLeft = 0 }},
 		"--backlog-bytes":         {func(v *nodeState) { v.BacklogStuck = true }},
 		"not reaching the bucket": {func(v *nodeState) { v.BucketFailing, v.bucket = true, throttled }},
-		"the lease: denied":       {func(v *nodeState) { v.told = &told{v.Head.Holder, Unsafe, "denied", time.Now()} }},
-		"snapshot is gone":        {func(v *nodeState) { v.bucketLacks = errors.New("a snapshot is gone") }},
+		"the lease: denied": {func(v *nodeState) {
+			v.told = map[string]told{v.Head.Holder.Name: {v.Head.Holder, Unsafe, "denied", time.Now()}}
+		}},
+		"snapshot is gone": {func(v *nodeState) { v.bucketLacks = errors.New("a snapshot is gone") }},
 	} {
 		for _, change := range changes {
 			v := nodeState{started: true, values: history.ValueStats{Warm: true}}

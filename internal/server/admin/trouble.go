@@ -15,9 +15,11 @@ const (
 	troubleInterval = 250 * time.Millisecond
 	// remindInterval is how often the log repeats trouble that has not changed.
 	remindInterval = 30 * time.Second
-	// TellInterval is how often a leader in trouble tells the others. They believe it for toldFor.
+	// TellInterval is how often a node in trouble tells the others. They believe it for toldFor.
 	TellInterval = 250 * time.Millisecond
 	toldFor      = 2 * time.Second
+	// unfollowedFor is several attempts of a read-only node.
+	unfollowedFor = 3 * time.Second
 )
 
 // Trouble returns the problems that have lasted longer than ordinary life explains. It is cheap.
@@ -28,7 +30,7 @@ func (s *Server) Trouble() Problems {
 	return nil
 }
 
-// SharedTrouble returns the part of Trouble that a leader must tell the others.
+// SharedTrouble returns the part of Trouble that a leader and its followers tell each other.
 func (s *Server) SharedTrouble() Problems {
 	return slices.DeleteFunc(slices.Clone(s.Trouble()), func(p Problem) bool { return !p.kind.shared })
 }
@@ -43,7 +45,35 @@ type told struct {
 
 // Tell takes in another node's SharedTrouble. A level of 0 says that it is over.
 func (s *Server) Tell(from head.Member, level Level, text string) {
-	s.told.Store(&told{from, level, text, time.Now()})
+	s.told.Store(from.Name, told{from, level, text, time.Now()})
+}
+
+// lately returns what the others have said that is still believed.
+func (s *Server) lately() map[string]told {
+	all := map[string]told{}
+	for name, report := range s.told.Range {
+		if r := report.(told); time.Since(r.at) < toldFor {
+			all[r.from.Name] = r
+		} else {
+			s.told.CompareAndDelete(name, report)
+		}
+	}
+	return all
+}
+
+// A failure is the latest of an unbroken run of errors.
+type failure struct {
+	err   error
+	since time.Time
+}
+
+// ObserveFollowing takes the outcome of a read-only node's attempt to follow the bucket. It has one caller at a time.
+func (s *Server) ObserveFollowing(err error) {
+	latest := failure{err, time.Now()}
+	if before := s.unfollowed.Load(); before != nil && before.err != nil {
+		latest.since = before.since
+	}
+	s.unfollowed.Store(&latest)
 }
 
 // Await says what an operator must do before the node can start or, given "", that nothing is needed.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/version"
@@ -35,11 +36,15 @@ type nodeState struct {
 	bucketLacks  error
 	certificates error
 	keyFile      error
-	told         *told
+	unfollowed   error
+	told         map[string]told
 }
 
 func (s *Server) currentState() *nodeState {
-	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.told.Load()}
+	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.lately()}
+	if f := s.unfollowed.Load(); f != nil && time.Since(f.since) >= unfollowedFor {
+		v.unfollowed = f.err
+	}
 	v.awaited, _ = s.awaited.Load().(string)
 	if err := s.keyFile.Load(); err != nil {
 		v.keyFile = *err

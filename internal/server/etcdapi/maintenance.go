@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -129,6 +130,10 @@ func (s maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.
 	response := &pb.AlarmResponse{Header: s.currentHeader()}
 	if r.Action == pb.AlarmRequest_GET && r.Alarm != pb.AlarmType_CORRUPT {
 		response.Alarms = s.alarms(s.history.Current())
+	}
+	// `etcdctl endpoint health` takes a read and an empty list to mean that writes work. None of etcd's alarms fits.
+	if texts, stopped := s.options.Trouble(); stopped && r.Action == pb.AlarmRequest_GET && len(response.Alarms) == 0 {
+		return nil, status.Error(codes.FailedPrecondition, "cairn: writes have stopped: "+strings.Join(texts, "; "))
 	}
 	return response, nil
 }

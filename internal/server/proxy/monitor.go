@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -34,6 +35,7 @@ type monitor struct {
 	nodes    atomic.Pointer[[]failover.NodeState]
 	summary  atomic.Pointer[summary]
 	stopping atomic.Bool
+	badFiles atomic.Value   // a string: what is wrong with the files of TLS
 	refusals rate.Sometimes // paces the log
 
 	calls               *prometheus.HistogramVec
@@ -179,7 +181,8 @@ func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /livez", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
 	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if why := m.unready(); why != "" {
+		badFiles, _ := m.badFiles.Load().(string)
+		if why := cmp.Or(m.unready(), badFiles); why != "" {
 			http.Error(w, why, http.StatusServiceUnavailable)
 			return
 		}

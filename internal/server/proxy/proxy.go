@@ -144,6 +144,7 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 	}
 	servers.Go(p.endUnreadStreams)
 	servers.Go(p.tendDoor)
+	servers.Go(p.watchCertificates)
 	served := make(chan error, 1)
 	servers.Go(func() { served <- p.frontend.Serve(p.clients) })
 	select {
