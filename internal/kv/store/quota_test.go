@@ -128,6 +128,28 @@ func TestAFullStoreTakesAWriteThatFreesWhatIsFullAtACostToTheOtherBound(t *testi
 	}
 }
 
+func TestAStoreThatIsFullByMemoryLetsLargeValuesBecomeSmall(t *testing.T) {
+	l, q, keys := newLeader(), Quota{MemoryBytes: 100_000}, 0
+	set := func(key, bytes int) Refusal {
+		return l.within(q, Proposal{Command: put(fmt.Sprint(key), strings.Repeat("v", bytes))})
+	}
+	for set(keys, 1000) == Accepted {
+		keys++
+	}
+	for key := range keys {
+		if got := set(key, 7); got != Accepted {
+			t.Fatalf("making value %d of %d smaller: %v", key, keys, got)
+		}
+	}
+	for key := range keys {
+		set(key, 1000)
+		set(key, 256)
+	}
+	if used := q.Used(l.State); used > 1.13 {
+		t.Errorf("that has taken the store to %.2f of its quota", used)
+	}
+}
+
 func TestTheQuotaCountsTheMemoryThatLongKeysOnLeasesTake(t *testing.T) {
 	heap := func() int64 {
 		var stats runtime.MemStats
