@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -190,6 +191,9 @@ func (o *snapshotSender) findRoom() {
 func (o *snapshotSender) failure(err error) error {
 	if err == errMakeAgain || o.sent == 0 && o.compactedDuringRead(o.revision, err) {
 		return errMakeAgain
+	}
+	if errors.Is(err, store.Compacted) {
+		err = fmt.Errorf("%w while it was sent, and this node had no room to hold the file: make room on its disk, or save it at another node", err)
 	}
 	return snapshotError(err)
 }
