@@ -34,6 +34,7 @@ func awaitUnready(t *testing.T, p probed, why string) {
 }
 
 func TestALeaderIsNotReadyWhileNoOtherNodeReachesTheBucket(t *testing.T) {
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--lease", "3s"}})
 	leader, err := c.Leader(ctx)
 	must(t, err)
@@ -45,6 +46,7 @@ func TestALeaderIsNotReadyWhileNoOtherNodeReachesTheBucket(t *testing.T) {
 }
 
 func TestAProxyIsNotReadyWhileItCouldNotStartWithItsCertificates(t *testing.T) {
+	t.Parallel()
 	own, c := certstest.NewCA(t).Issue("proxy"), clustertest.Start(t, cluster.Config{Nodes: 1})
 	proxy, err := c.AddClientProxy(clustertest.Context(t), c.Endpoints(), "--cert-file", own.CertFile, "--key-file", own.KeyFile, "--insecure-listen")
 	must(t, errors.Join(err, os.WriteFile(own.CertFile, []byte("damaged"), 0o600)))
@@ -54,6 +56,7 @@ func TestAProxyIsNotReadyWhileItCouldNotStartWithItsCertificates(t *testing.T) {
 
 // `etcdctl endpoint health` reads one key, and lists the alarms.
 func TestEtcdctlsCheckOfHealthFailsWhileWritesHaveStopped(t *testing.T) {
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--lease", "1m"}})
 	session := clustertest.Client(t, c.Endpoints()...)
 	must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors}))
@@ -71,6 +74,7 @@ func TestEtcdctlsCheckOfHealthFailsWhileWritesHaveStopped(t *testing.T) {
 }
 
 func TestAReadOnlyNodeThatLacksTheNewKeyIsNotReady(t *testing.T) {
+	t.Parallel()
 	ctx, keys := clustertest.Context(t), crypttest.File(t, "old")
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Env: []string{"CAIRN_ENCRYPTION_KEY_FILE=" + keys}})
 	mirrorKeys := crypttest.File(t, "old")
@@ -90,6 +94,7 @@ func TestAReadOnlyNodeThatLacksTheNewKeyIsNotReady(t *testing.T) {
 }
 
 func TestAProxyLetsACallFinishAsTheLastNodeStops(t *testing.T) {
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
 	proxy, err := c.AddClientProxy(ctx, c.Endpoints())
 	must(t, err)
@@ -102,5 +107,34 @@ func TestAProxyLetsACallFinishAsTheLastNodeStops(t *testing.T) {
 	defer cancel()
 	if err := errorOf(session.Put(brief, "key", "")); err != nil {
 		t.Errorf("the call through the proxy ended with %v", err)
+	}
+}
+
+func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
+	leader, err := c.Leader(ctx)
+	must(t, errors.Join(err, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors})))
+	session, revision := clustertest.Client(t, leader.ClientAddress), int64(0)
+	for range 4 { // which is too little to be spilled
+		put, err := session.Put(ctx, "key", randomText(500_000))
+		must(t, err)
+		revision = put.Header.Revision
+	}
+	for _, n := range c.Nodes() {
+		awaitUnready(t, n, "the bucket fails every put")
+	}
+	must(t, c.Emulator().Set(ctx, emulator.Settings{BytesPerSecond: 500_000}))
+	must(t, cluster.Await(ctx, "some node to be ready", func(ctx context.Context) (err error) {
+		for _, n := range c.Nodes() {
+			if _, err = n.Get(ctx, "/readyz"); err == nil {
+				break
+			}
+		}
+		return err
+	}))
+	h, err := c.AwaitHead(ctx, "the head", func(head.Head) bool { return true })
+	if must(t, err); h.Tip.Revision < revision {
+		t.Errorf("a node is ready with the bucket at revision %d of %d", h.Tip.Revision, revision)
 	}
 }

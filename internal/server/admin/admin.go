@@ -117,7 +117,8 @@ type Server struct {
 	awaited      atomic.Value // a string
 	certificates atomic.Pointer[error]
 	keyFile      atomic.Pointer[error]
-	told         sync.Map // of each node's name, its latest told
+	told         sync.Map      // of each node's name, its latest told
+	owed         atomic.Uint64 // the last entry that was confirmed while the bucket was in trouble
 	unfollowed   atomic.Pointer[failure]
 	trouble      atomic.Pointer[Problems]
 	stop         context.CancelFunc
@@ -186,7 +187,10 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 func (s *Server) Addr() net.Addr { return s.addr }
 
 // Show has s describe an incarnation or, given nil, a node that is starting.
-func (s *Server) Show(sources *Sources) { s.sources.Store(sources) }
+func (s *Server) Show(sources *Sources) {
+	s.sources.Store(sources)
+	s.owed.Store(0)
+}
 
 // Close closes the port and its connections.
 func (s *Server) Close() {

@@ -158,8 +158,15 @@ func (v *nodeState) backlogProblem() Problem {
 		return ofBacklog.problem(Stopped, "writes wait until the bucket has taken some of the backlog, which has reached --backlog-bytes")
 	case v.Leading && v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
 		return ofBacklog.problem(Unsafe, "confirmed writes are not reaching the bucket")
+	case v.Leading && v.Head.Tip.Index < v.owed: // only whole chunks are spilled, so roomProblem may not know
+		return ofBacklog.problem(Unsafe, "the bucket has yet to take writes that were confirmed while it failed")
 	}
 	return Problem{}
+}
+
+// outageLasts reports whether what is confirmed now may be kept from the bucket.
+func (v *nodeState) outageLasts() bool {
+	return v.leaseProblem().Level > 0 || v.leaderProblem().Level >= Unsafe || v.BucketFailing && v.bucket.Level > 0
 }
 
 // leaderProblem is how a follower knows, since it seldom writes to the bucket itself.

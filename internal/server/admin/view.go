@@ -36,6 +36,7 @@ type nodeState struct {
 	bucketLacks  error
 	certificates error
 	keyFile      error
+	owed         entry.Index
 	unfollowed   error
 	told         map[string]told
 }
@@ -59,6 +60,11 @@ func (s *Server) currentState() *nodeState {
 		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
+		}
+		// A follower notes it too, since it may take over.
+		if v.owed = entry.Index(s.owed.Load()); v.outageLasts() {
+			v.owed = v.Committed
+			s.owed.Store(uint64(v.owed))
 		}
 	}
 	v.state = cmp.Or(v.state, store.Empty())
