@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
@@ -29,7 +30,7 @@ type branch struct {
 }
 
 func newBranch(t *testing.T) branch {
-	b := branch{t: t, state: store.Empty(), parts: &deps{logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now)}}
+	b := branch{t: t, state: store.Empty(), parts: &deps{admin: new(admin.Server), logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now)}}
 	b.parts.MemoryBytes = 1 << 30
 	b.parts.splitMemory()
 	b.parts.archive = archive.New(b.parts.bucket, archive.Options{})
