@@ -14,5 +14,4 @@ At a read-only node it gets the reason behind `the outcome is unknown`, with a c
 **Test.** `TestNoCallThatAClientRepeatsInSilenceIsToldThatItWasNotApplied` in internal/server/proxy failed before. `TestRefusedIsSaidOnlyWhenItIsTrue` in internal/server/etcdapi had demanded "refused" for a grant
 at a read-only node, which is this bug. It demands it for a put there, and the new test has the grant.
 
-**Left to try.** By a second reader, the store's own verdicts still speak of the last attempt. A grant that filled the store can be repeated, and told `database space exceeded`. Its first lease then expires unused.
-The Go client knows that error by its words, and would repeat an unknown outcome a hundred times, so it was not changed.
+A second reader found the same mistake in [the answer of a full store](bug-callers-7-a-grant-is-told-nospace.md).

@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 	"github.com/cairn-kv/cairn/test/known"
 )
@@ -100,6 +101,35 @@ func TestNoCallThatAClientRepeatsInSilenceIsToldThatItWasNotApplied(t *testing.T
 	}
 }
 
+func TestAGrantThatFilledTheStoreIsNotToldThatItWasNotApplied(t *testing.T) {
+	t.Parallel()
+	atNodeAndProxy(t, func(t *testing.T, node *apitest.Node, serve func(submitter) string) {
+		var full, lost atomic.Bool
+		address := serve(func(ctx context.Context, p store.Proposal) (store.Result, error) {
+			if full.Swap(true) {
+				return store.Result{Refusal: store.NoSpace}, nil
+			}
+			return node.Submit(ctx, p)
+		})
+		c := dial(t, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+			func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if err := invoke(ctx, method, request, reply, conn, options...); lost.Swap(true) {
+					return err
+				}
+				return status.Error(codes.Unavailable, "the connection broke")
+			})}}, address)
+		if _, err := c.Grant(t.Context(), 60); saysNotApplied(err) || status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), rpctypes.ErrNoSpace.Error()) {
+			t.Error("a grant that was applied:", err)
+		}
+		if _, err := c.Put(t.Context(), "key", ""); !errors.Is(err, rpctypes.ErrNoSpace) {
+			t.Error("a put:", err)
+		}
+		if _, err := pb.NewLeaseClient(connect(t, address)).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 60}); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			t.Error("a grant that is sent once:", err)
+		}
+	})
+}
+
 func errorOf[T any](_ T, err error) error { return err }
 
 // The client knows some errors by words that it finds anywhere in the message.
@@ -161,6 +191,24 @@ func TestNpmIsNotToldThatItsCompareFailedAfterALostAnswer(t *testing.T) {
 	must(t, errorOf(pb.NewKVClient(conn).Txn(t.Context(), createKey()))) // the attempt whose connection broke
 	if r, err := createAsNpm(t.Context(), conn); err == nil && !r.Succeeded {
 		t.Error("the call made the key, and was told that its compare failed")
+	}
+}
+
+// HAProxy does so in mode http, as it shuts a session down. The node sees the same as when a program makes the put twice.
+func TestAWriteIsAppliedOnceThoughABalancerSaysThatItWasNotProcessed(t *testing.T) {
+	known.Bug(t, "callers-8", "one put was applied 2 times")
+	node := apitest.NewNode(t)
+	var reset atomic.Bool
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		v, err := node.Submit(ctx, p)
+		if !reset.Swap(true) {
+			grpcserver.CallOf(ctx).TurnAway()
+		}
+		return v, err
+	}}, etcdapi.Options{})
+	must(t, errorOf(dial(t, clientv3.Config{}, address).Put(t.Context(), string(key), "")))
+	if times := node.History.Current().Get(key).Version; times != 1 {
+		t.Errorf("one put was applied %d times", times)
 	}
 }
 
