@@ -43,6 +43,7 @@ type State struct {
 	resident   int64 // the same, without the large values
 	memory     int64 // what the keys count as against Quota.MemoryBytes
 	leases     leaseTable
+	grants     tree[grantRecord]
 	requests   requestTable
 	vacancies  vacancyTable
 	policy     *auth.Policy
@@ -165,6 +166,7 @@ func (s *State) advance(e runEntry) {
 	if e.jumpTo != 0 {
 		fx.compacts, fx.compactTo = true, e.jumpTo
 	}
+	s.noteGrants(&fx)
 	s.applyEffects(&fx)
 }
 

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,12 +51,18 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 	if !p.Repeat && secondsLate(began, leaseMargin) == 0 {
 		return response, nil
 	}
-	if lease, alive := s.history.Current().Lease(response.ID); alive && lease.TTL != response.TTL {
-		response.TTL = 0 // its own has ended, and the id has been granted again
+	switch ended, known := s.grantHasEnded(p); {
+	case ended:
+		response.TTL = 0
 		return response, nil
+	case !known && p.Repeat && r.ID != 0: // nobody else hits on an id that a node has chosen
+		return nil, withoutResponse(v, errWhoseLease)
 	}
 	h := leaseHolder{server: s, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
 		response.TTL = min(response.TTL, renewed.TTL)
+		if ended, _ := s.grantHasEnded(p); ended { // while the renewal was on its way
+			response.TTL = 0
+		}
 		return nil
 	}}
 	switch err := h.finish(ctx, renewalRound{ids: []int64{response.ID}}); {
@@ -68,6 +75,20 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 		response.TTL = max(response.TTL-secondsLate(began, leaseMargin), 0)
 	}
 	return response, nil
+}
+
+var errWhoseLease = errors.New("this node cannot tell whether its lease has ended, and the id has been granted again")
+
+// grantHasEnded reports whether the lease that p has made has ended, though a later one may have its id, and whether this node can tell.
+func (s *Server) grantHasEnded(p *store.Proposal) (ended, known bool) {
+	state := s.history.Current()
+	if lease, _ := state.Lease(p.Command.Lease); lease.TTL != max(p.Command.TTL, store.LeaseTTLMin) {
+		return true, true
+	}
+	if made, known := state.GrantedBy(p.Command.Lease, p.ID); known && !p.ID.IsZero() {
+		return !made, true
+	}
+	return false, false
 }
 
 // chooseLeaseID returns a positive id, the same for every copy of one request.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -173,7 +174,7 @@ func TestAnOldIDShowsNoKeysToAUserWhoMayNotSeeThem(t *testing.T) {
 	if r, _ := f.kv().DeleteRange(repeatOf(alice, 1), &pb.DeleteRangeRequest{Key: []byte("bob/a")}); r.GetDeleted() != 0 {
 		t.Error("another's key:", r)
 	}
-	if r, err := f.kv().Put(repeatOf(f.as("bob"), 1), putOf("alice/a")); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+	if r, err := f.kv().Put(repeatOf(f.as("bob"), 1), putOf("alice/a")); !errors.Is(err, requestid.ErrOtherSender) {
 		t.Error("another's id:", r, err)
 	}
 }
@@ -207,6 +208,48 @@ func TestARepeatedGrantIsNotGivenALaterLeaseWithAnotherTTL(t *testing.T) {
 }
 
 func TestARepeatedGrantIsNotGivenALaterLeaseWithTheSameTTL(t *testing.T) {
-	known.Bug(t, "callers-1", "the repeat was given another's lease")
 	repeatAGrantWhoseIDIsTaken(t, 60)
+}
+
+func TestAStateThatWasLoadedDoesNotGuessWhoseLeaseItHas(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	chosen, unchosen := &pb.LeaseGrantRequest{ID: 7, TTL: 60}, &pb.LeaseGrantRequest{TTL: 60}
+	for range 2 {
+		if ttl := must(f.leases().LeaseGrant(repeatOf(ctx, 1), chosen)).TTL; ttl == 0 {
+			t.Error("a copy was not given its own lease")
+		}
+	}
+	must(f.leases().LeaseGrant(repeatOf(ctx, 2), unchosen))
+	f.node.History.Reset(must(store.Load(f.node.History.Current().AppendMeta(nil), nil)))
+	if _, applied := requestid.AppliedAt(failure(f.leases().LeaseGrant(repeatOf(ctx, 1), chosen))); !applied {
+		t.Error("the repeat was not told that its response is not available")
+	}
+	if ttl := must(f.leases().LeaseGrant(repeatOf(ctx, 2), unchosen)).TTL; ttl == 0 {
+		t.Error("a repeat was not given the lease whose id the node chose")
+	}
+}
+
+// requireTrueDenial sends a put that only alice may make under one id, as each user in turn. So it goes when a certificate is replaced.
+func requireTrueDenial(t *testing.T, suffix string, users ...string) {
+	f, told := serveUsers(t), map[string]error{}
+	for _, user := range users {
+		ctx := metadata.AppendToOutgoingContext(f.as(user), requestid.IDKey, requestid.FormatID(requestID(1))+suffix)
+		_, told[user] = f.kv().Put(ctx, putOf("alice/a"))
+	}
+	if told["alice"] == nil && !errors.Is(told["bob"], requestid.ErrOtherSender) {
+		t.Errorf("under an id with %q, from %v: it was applied, and bob was told %v", suffix, users, told["bob"])
+	}
+}
+
+func TestADenialUnderAnIDSpeaksForOtherUsersCopies(t *testing.T) {
+	requireTrueDenial(t, "", "alice", "bob")
+	for _, suffix := range []string{"@", "@alice"} {
+		requireTrueDenial(t, suffix, "alice", "bob")
+		requireTrueDenial(t, suffix, "bob", "alice")
+	}
+}
+
+func TestADenialUnderAnIDThatNamesNobodySpeaksForAnotherUsersLaterCopy(t *testing.T) {
+	known.Bug(t, "weakened-a18", "it was applied, and bob was told")
+	requireTrueDenial(t, "", "bob", "alice")
 }

@@ -97,7 +97,17 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 		return frontend.ErrUnknown
 	}
 	caller, refusal := s.checkAccess(ctx, state, anyUser)
-	if v, found := state.Remembered(ownedBy(id, caller, refusal)); found {
+	// A verdict speaks only of its owner's copies, and copies can come as different users.
+	unlessAnothers := func() error {
+		if caller.Name != "" && refusal == auth.Allowed &&
+			(!requestid.MaySend(ctx, caller.Name) || errors.Is(s.history.Current().CheckUnapplied(id), store.ErrOtherUsers)) {
+			return requestid.ErrOtherSender
+		}
+		return err
+	}
+	if v, found := state.Remembered(ownedBy(id, caller, refusal)); found && v.AppliedAt() == 0 {
+		return unlessAnothers()
+	} else if found {
 		return withoutResponse(v, err)
 	}
 	switch {
@@ -109,7 +119,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	v, unsettled := s.fence(ctx, id, false)
 	switch {
 	case unsettled == nil && v.AppliedAt() == 0:
-		return err
+		return unlessAnothers()
 	case unsettled == nil:
 		return requestid.Applied(v.AppliedAt(), err)
 	case errors.Is(unsettled, requestid.ErrTooOld) || errors.Is(unsettled, refusalErrors[store.SinceAhead]):
