@@ -1,9 +1,14 @@
 # known-N24: a caller without credentials learns two revisions
 
-**Open.** **Found by** [an earlier test of what a user meets](470-breaking-the-fixes.md). With authentication on, an empty transaction gives such a caller the store's revision, and `auth status` that of the users. Neither shows a key.
+**Open in part.** **Found by** [an earlier test of what a user meets](470-breaking-the-fixes.md). With authentication on, an empty transaction gives such a caller the store's revision, and `auth status` that of the users. Neither shows a key.
 
 **Cause.** Rights are checked for each key that a call names, and these name none.
 
-No fix was tried. That callers on loopback are trusted while authentication is off stays as it is, since etcd's users rely on it.
+**Fixed: the transaction.** Every transaction takes a user, where etcd answers an empty one. `TestAnEmptyTransactionTakesAUser` in test/e2e failed before.
+
+**Still open: `auth status`,** which etcd 3.7 opened to anyone, and the header of a refused watch, after which some clients resume. A zero in either would be a wrong answer, and a refusal would break programs that ask whether to sign in.
+The HTTP port shows the store's revision to anyone too.
+
+That callers on loopback are trusted while authentication is off stays as it is, since etcd's users rely on it.
 
 **Test.** `TestACallerWithoutCredentialsLearnsNoRevision` is expected to fail.

@@ -12,19 +12,16 @@ import (
 // Policy returns the users and roles. It is another pointer once they change.
 func (s *State) Policy() *auth.Policy { return s.policy }
 
-// Authorize says whether the caller may ask for c. The rules are etcd's.
+// Authorize says whether the caller may ask for c. The rules are etcd's, but for requireUser.
 func (s *State) Authorize(caller auth.Caller, c *Command) auth.Refusal {
 	if !s.policy.Enabled() || caller == auth.Node {
 		return auth.Allowed
 	}
 	switch c.Kind {
 	case KindTxn:
-		return s.authorizeTxn(caller, c.Txn, map[int64]bool{})
+		return cmp.Or(s.requireUser(caller), s.authorizeTxn(caller, c.Txn, map[int64]bool{}))
 	case KindGrant, KindFence:
-		if s.policy.User(caller.Name) == nil { // a certificate may name anyone
-			return cmp.Or(s.policy.MayEnter(caller), auth.PermissionDenied)
-		}
-		return s.policy.MayEnter(caller)
+		return s.requireUser(caller)
 	case KindRevoke:
 		return s.AuthorizeLease(caller, auth.Write, c.Lease)
 	}
@@ -49,6 +46,14 @@ func (s *State) AuthorizeLease(caller auth.Caller, access auth.Access, id int64)
 			return refusal
 		}
 		key, more = s.leaseKeyFrom(id, end)
+	}
+	return s.requireUser(caller)
+}
+
+// requireUser is for what names no key, and so takes no permission. A certificate may name anyone.
+func (s *State) requireUser(caller auth.Caller) auth.Refusal {
+	if s.policy.User(caller.Name) == nil {
+		return cmp.Or(s.policy.MayEnter(caller), auth.PermissionDenied)
 	}
 	return s.policy.MayEnter(caller)
 }
