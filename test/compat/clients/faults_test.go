@@ -1,8 +1,10 @@
 package clients
 
 import (
+	"maps"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,8 +64,8 @@ func TestPythonClientsHaveTheirFaultsOnEtcdToo(t *testing.T) {
 }
 
 func TestPythonsGatewayClientIsToldThatItsWatchHasEnded(t *testing.T) {
-	known.Bug(t, "F91", "(?s)(its caller saw nothing.*){4}")
-	for name := range pythonFaults {
+	known.Bug(t, "F91", "(?s)(its caller saw nothing.*){5}")
+	for _, name := range append(slices.Collect(maps.Keys(pythonFaults)), "gateway_new_password") {
 		if strings.HasPrefix(name, "gateway_") && seenOnCairn(t, name) == "nothing" {
 			t.Errorf("%s: its caller saw nothing", name)
 		}
@@ -87,15 +89,8 @@ func TestPythonClientIsToldThatALaterWatchWasRefused(t *testing.T) {
 // On etcd a watch outlives its user's password.
 func TestPythonClientsGetNoEventAfterANewPassword(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]string{
-		"grpc_stale_token":     "^an (error|exception)",
-		"gateway_new_password": "^nothing", // as whenever its stream ends
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			require.Regexp(t, want, seenOnCairn(t, name))
-		})
-	}
+	require.Regexp(t, "^an (error|exception)", seenOnCairn(t, "grpc_stale_token"))
+	require.NotContains(t, seenOnCairn(t, "gateway_new_password"), "an event")
 }
 
 // On etcd a watch outlives its permission.
