@@ -1,6 +1,6 @@
 # streams-1: telling etcd's Go client why one watch had ended harmed its others
 
-This is also streams-2, streams-3, streams-4 and streams-5. The last two are open in part.
+This is also streams-2, streams-3, streams-4 and streams-5. streams-4 is open in part.
 
 **Found by** an independent test of the fix for [known-J16](bug-known-J16-a-channel-is-closed-with-no-error.md), with real processes.
 
@@ -24,10 +24,16 @@ A channel that is closed with no reason harms only a watch that had to end anywa
 **Tests.** In internal/server/proxy, these failed before: `TestDamageLeavesTheStockClientItsStreamAndItsOtherWatches` (1 and 4), `TestALostRightEndsNoOtherWatchOfATokenThatHasExpired` (2)
 and `TestALostRightExposesNoOtherWatchOfTheStockClient` (3 and 5). The three tests of the undone fix are gone, and `TestAStockClientThatIsMadeToResumeGetsNoWriteFromBeforeItsWatch` ends its stream by a password.
 
-**Still open** where a stream is new, or is resumed for another reason.
+## Where a stream is new, or is resumed for another reason
 
-- streams-4. Damage ends a stream that has no other watch, as in 13136ef0, and the client gives that error to the watches that it had yet to ask for.
-  A cancellation would never tell a lone watch the reason, since the client closes the stream that remembers it. To end such a stream as `Unavailable`, and refuse the watch as it resumes, is left to try.
-  `TestDamageEndsNoWatchThatTheStockClientHasYetToAskFor` is marked.
-- streams-5. [A new password ends a stream](bug-weakened-37-a-watch-outlives-its-password.md), and a second can end the token with which it is resumed. Its watches are then refused.
-  To end that stream too would send a client with a fixed token round without end. `TestAStockClientsWatchOutlivesAPasswordThatIsSetAgainTwice` is marked.
+**streams-4.** Damage ends a stream that has no other watch, as in 13136ef0. The client asks for one watch at a time, and gives that error to all that wait their turn.
+A node now ends that client's stream only once it has asked for no watch for 3 s. If another comes, only the damaged one is canceled. So a lone watch is told up to 3 s later.
+`TestDamageEndsNoWatchThatTheStockClientHasYetToAskFor` failed before, by each route.
+
+To end the stream as `Unavailable`, and refuse the watch as it resumes, was turned down. Every node would have to remember the watch, and one that forgot would send the client round without end, as in streams-1.
+
+**Still open:** a watch whose request crosses the end of the stream gets that error too. `TestDamageEndsNoWatchWhoseRequestCrossesTheEndOfItsStream` is marked.
+
+**streams-5.** [A new password ends a stream](bug-weakened-37-a-watch-outlives-its-password.md), and a second could end the token with which it was resumed. Its watches were then refused.
+A node or a proxy now ends that client's stream in place of such a first answer, and the client signs in again. One with a fixed token would go round without end, so each process does that for one second for the tokens of one password.
+Such a client is told a second later. `TestAStockClientsWatchOutlivesAPasswordThatIsSetAgainTwice` failed before, at nodes and through a proxy. `TestAStockClientThatCannotSignInAgainIsToldThatItsTokenHasEnded` has the fixed token.

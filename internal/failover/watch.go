@@ -158,7 +158,7 @@ func (p *watchPosition) restored(r *pb.WatchResponse) error {
 	if r.Canceled && r.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() {
 		return errWatchLacksToken
 	}
-	if w := p.restoring[0]; r.Canceled && w.ended { // it had lost its permission, and the caller knows
+	if w := p.restoring[0]; r.Canceled && w.ended { // the node is older or has no room for it, and the caller knows of its end
 		delete(p.watches, w.request.WatchId)
 	} else if r.Canceled {
 		return cannotGoOn(r.CancelReason)
@@ -189,6 +189,7 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 		request.WatchId = r.WatchId
 		w := &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
 		w.running = w.next >= r.Header.GetRevision() || extension.ResumptionOf(c.request) == extension.Running
+		w.ended = extension.ResumptionOf(c.request) == extension.Ended
 		p.watches[r.WatchId] = w
 		if r.Header != nil && !p.callerResumes {
 			r.Header.Revision = extension.CreatedAt(w.next)
@@ -231,7 +232,10 @@ func (w *watch) delivered(revision int64) {
 }
 
 func (w *watch) resumption() extension.Resumption {
-	if w.running && !w.ended {
+	switch {
+	case w.ended:
+		return extension.Ended
+	case w.running:
 		return extension.Running
 	}
 	return extension.Asked

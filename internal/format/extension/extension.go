@@ -127,6 +127,8 @@ const (
 	Asked
 	// Running is one whose start was not. A compaction since then need not end it, if it took none of its events.
 	Running
+	// Ended is one that a node has canceled. It only keeps its id taken until its caller cancels it too, and so needs no right. Older nodes take it for Asked.
+	Ended
 
 	resumptionField = 4000
 )

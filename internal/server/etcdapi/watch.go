@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
@@ -89,6 +91,7 @@ type watchSender struct {
 	stream      *watch.Stream
 	guard       *watchGuard
 	workarounds workarounds.Set
+	createdAt   time.Time // when it last answered a request for a watch
 
 	// These are kept only so that a response makes no garbage.
 	head    pb.WatchResponse // all but the events
@@ -112,7 +115,11 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 }
 
 func (w *watchSender) send(r *watch.Response) error {
+	first := w.createdAt.IsZero()
 	err := w.fillHead(r)
+	if err == nil && first {
+		err = workarounds.InPlaceOfFirst(w.ctx, &w.head)
+	}
 	if err == nil {
 		err = w.workarounds.Answer(&w.head)
 	}
@@ -155,7 +162,7 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
 		// A proxy's caller may be one that would hide that.
-		if len(w.stream.Ranges()) == 0 && !w.workarounds.ResumesAfterAnyError() && (!w.stream.Resumable || w.stream.GoClient) {
+		if !w.workarounds.ResumesAfterAnyError() && (!w.stream.Resumable || w.stream.GoClient) && w.staysEmpty() {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}
@@ -163,6 +170,9 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 		if err := w.guard.check(*r.Range); err != nil {
 			return err
 		}
+	}
+	if r.Created {
+		w.createdAt = time.Now()
 	}
 	h := &w.head
 	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
@@ -174,6 +184,20 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 	}
 	h.Created, h.Canceled, h.CompactRevision, h.CancelReason = r.Created, r.Canceled, r.CompactRevision, r.Reason
 	return nil
+}
+
+// nextWatchWait is how long etcd's Go client may take to ask for a watch, once the last has been answered.
+const nextWatchWait = 3 * time.Second
+
+// staysEmpty reports whether the stream has no watch, and its client none to ask for. etcd's Go client asks
+// for one at a time, also when it resumes them, and would give the stream's error to all that wait their turn.
+func (w *watchSender) staysEmpty() bool {
+	for w.stream.IsEmpty() {
+		if w.Flush(); !w.stream.GoClient || time.Since(w.createdAt) > nextWatchWait || wait.Sleep(w.ctx, patrolInterval) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // encodeHead makes the head the first piece of a message.

@@ -137,7 +137,11 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
 	}
-	refusal, err := s.authorizeWatch(mayRead(r.Key, r.RangeEnd))
+	resumption, may := extension.ResumptionOf(r), mayRead(r.Key, r.RangeEnd)
+	if resumption == extension.Ended {
+		may = anyUser
+	}
+	refusal, err := s.authorizeWatch(may)
 	if err != nil {
 		return err
 	}
@@ -152,11 +156,11 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
 		stream.Account, _ = s.ClientFor(ctx)
 	}
-	resumption := extension.ResumptionOf(r)
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,
 		KeepID:   resumption != extension.NotResumed,
 		Running:  resumption == extension.Running,
+		Ended:    resumption == extension.Ended,
 		Foreign:  foreign(),
 		Range:    entry.RangeOf(r.Key, r.RangeEnd),
 		Start:    r.StartRevision,

@@ -190,23 +190,29 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	if err != nil {
 		return err
 	}
-	workarounds := workarounds.For(out.call.UserAgent())
+	needed := workarounds.For(out.call.UserAgent())
 	go func() { // ends with the caller's stream, just after this call
-		if err := m.copyRequests(desc, caller, node, workarounds); err != nil {
+		if err := m.copyRequests(desc, caller, node, needed); err != nil {
 			cancel(err)
 		}
 	}()
-	for response := m.response.New().Interface(); ; proto.Reset(response) {
+	for response, first := m.response.New().Interface(), true; ; first = false {
+		proto.Reset(response)
 		if err := node.RecvMsg(response); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		watched, _ := response.(*pb.WatchResponse)
-		if err := workarounds.Answer(watched); err != nil {
+		if first {
+			if err := workarounds.InPlaceOfFirst(caller.Context(), watched); err != nil {
+				return err
+			}
+		}
+		if err := needed.Answer(watched); err != nil {
 			return err
 		}
-		last := workarounds.AfterRefusal(watched) // passing it on empties it
+		last := needed.AfterRefusal(watched) // passing it on empties it
 		if bytes, ok := extension.Announced(response); ok {
 			out.expect(ctx, node, bytes)
 		} else if err := out.pass(node, response); err != nil {

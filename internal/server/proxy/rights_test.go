@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -147,6 +148,22 @@ func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testin
 	if r, err := askFor(w); !r.GetCreated() || r.Canceled { // which is answered after all the watches that moved
 		t.Errorf("a new watch: %v, %v", r, err)
 	}
+	must(t, w.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}}))
+	if r, err := askFor(w); r.GetWatchId() != 1 || r.Created || !r.Canceled {
+		t.Errorf("its cancellation went unanswered: %v, %v", r, err)
+	}
+}
+
+func TestAWatchThatIsSaidToHaveEndedGetsNoEvents(t *testing.T) {
+	t.Parallel()
+	atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
+		forbidden := &pb.WatchCreateRequest{Key: []byte("other"), WatchId: 7, StartRevision: w.put("other")}
+		extension.Ended.Mark(forbidden)
+		must(t, w.Send(createRequest(forbidden)))
+		w.next()
+		w.put("other")
+		w.requireRunning("key")
+	})
 }
 
 // A script, or a node that lags, takes no time over it.

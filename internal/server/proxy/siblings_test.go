@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -101,11 +102,8 @@ func withSiblingRight(t *testing.T) twoWatches {
 func TestALostRightExposesNoOtherWatchOfTheStockClient(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(twoWatches){
-		"to a compaction": func(w twoWatches) {
-			w.put("other")
-			must(w.t, errorOf(w.node.Submit(w.t.Context(), store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: w.put("other")}, Caller: auth.Node})))
-		},
-		"to a password": func(w twoWatches) { administer(w.t, w.node, setPasswordAgain(w.t)) },
+		"to a compaction": twoWatches.compactAhead,
+		"to a password":   func(w twoWatches) { administer(w.t, w.node, setPasswordAgain(w.t)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
@@ -156,13 +154,50 @@ func TestAStockClientWithOtherWatchesIsToldThatOneHasLostItsRight(t *testing.T) 
 }
 
 func TestAStockClientsWatchOutlivesAPasswordThatIsSetAgainTwice(t *testing.T) {
-	known.Bug(t, "streams-5", "invalid auth token")
-	w, again := withSiblingRight(t), setPasswordAgain(t)
+	t.Parallel()
+	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
+		w, again := withSiblingRight(t), setPasswordAgain(t)
+		alice := connect(w.node, clientv3.Config{Username: "alice", Password: "alice", DialOptions: beforeResuming(func() { administer(t, w.node, setPasswordAgain(t)) })})
+		kept := alice.Watch(t.Context(), "key")
+		administer(t, w.node, again)
+		requireEvent(t, kept, w.put("key"))
+	})
+}
+
+func TestAStockClientThatCannotSignInAgainIsToldThatItsTokenHasEnded(t *testing.T) {
+	t.Parallel()
+	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		node := populated(t)
+		signedIn, err := connect(node, clientv3.Config{}).Authenticate(ctx, "alice", "alice")
+		must(t, err)
+		watch := connect(node, clientv3.Config{Token: signedIn.Token}).Watch(ctx, "key")
+		administer(t, node, setPasswordAgain(t))
+		if err := lastError(watch); !strings.Contains(fmt.Sprint(err), "invalid auth token") {
+			t.Error(err)
+		}
+	})
+}
+
+// The request that resumes it has the same bytes as a new one for a watch from a compacted revision, which must be refused.
+func TestAStockClientsQuietWatchOutlivesACompactionJustAsItResumes(t *testing.T) {
+	known.Bug(t, "callers-6", "the sound watch.*compacted")
+	w := withSiblingRight(t)
 	_, address := w.node.Serve(t, w.node, etcdapi.Options{})
-	alice := dial(t, clientv3.Config{Username: "alice", Password: "alice", DialOptions: beforeResuming(func() { administer(t, w.node, setPasswordAgain(t)) })}, address)
-	kept := alice.Watch(t.Context(), "key")
-	administer(t, w.node, again)
-	requireEvent(t, kept, w.put("key"))
+	alice := dial(t, clientv3.Config{Username: "alice", Password: "alice", DialOptions: beforeResuming(w.compactAhead)}, address)
+	quiet := alice.Watch(t.Context(), "key")
+	administer(t, w.node, setPasswordAgain(t))
+	for w.node.History.Current().Compacted() <= 0 {
+		time.Sleep(time.Millisecond)
+	}
+	requireEvent(t, quiet, w.put("key"))
+}
+
+// compactAhead compacts past all that a watch can have been told.
+func (w twoWatches) compactAhead() {
+	w.put("other")
+	must(w.t, errorOf(w.node.Submit(w.t.Context(), store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: w.put("other")}, Caller: auth.Node})))
 }
 
 // withDamage returns a history that has lost the chunk of a large value of "a", at revision 2, and a node over it.
@@ -206,35 +241,50 @@ func TestDamageLeavesTheStockClientItsStreamAndItsOtherWatches(t *testing.T) {
 	}
 }
 
-// A lateStream sends each request but its first once the stream has ended, or a second has passed.
+// A lateStream sends each request but its first once the stream has ended, or after a delay.
 type lateStream struct {
 	grpc.ClientStream
-	sent bool
+	delay time.Duration
+	sent  bool
 }
 
 func (s *lateStream) SendMsg(m any) error {
 	if s.sent {
-		select {
-		case <-s.Context().Done():
-		case <-time.After(time.Second):
-		}
+		_ = wait.Sleep(s.Context(), s.delay)
 	}
 	s.sent = true
 	return s.ClientStream.SendMsg(m)
 }
 
-// The client asks for one watch at a time, also when it resumes them.
-func TestDamageEndsNoWatchThatTheStockClientHasYetToAskFor(t *testing.T) {
-	known.SlowBug(t, "streams-4", "the sound watch.*DataLoss")
-	n, node, _ := withDamage(t)
-	_, address := node.Serve(t, node, etcdapi.Options{})
-	c := dial(t, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
+// lateBy delays each request of a client's streams but the first.
+func lateBy(delay time.Duration) clientv3.Config {
+	return clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
 		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 			stream, err := open(ctx, desc, conn, method, options...)
-			return &lateStream{ClientStream: stream}, err
-		})}}, address)
-	n.Bucket.Disturb(func() error { time.Sleep(100 * time.Millisecond); return nil })
+			return &lateStream{ClientStream: stream, delay: delay}, err
+		})}}
+}
+
+// requireWatchAfterDamagedOne requires that a watch runs, which is asked for just after one that meets damage.
+func requireWatchAfterDamagedOne(t *testing.T, n *historytest.Node, c *clientv3.Client) {
 	c.Watch(t.Context(), "a", clientv3.WithRev(2))
 	sound := c.Watch(t.Context(), "b", clientv3.WithRev(n.Revision()+1))
 	requireEvent(t, sound, n.Put("b", ""))
+}
+
+// The client asks for one watch at a time, also when it resumes them.
+func TestDamageEndsNoWatchThatTheStockClientHasYetToAskFor(t *testing.T) {
+	t.Parallel()
+	byEachRoute(t, func(t *testing.T, connect func(*apitest.Node, clientv3.Config) *clientv3.Client) {
+		n, node, _ := withDamage(t)
+		n.Bucket.Disturb(func() error { time.Sleep(20 * time.Millisecond); return nil })
+		requireWatchAfterDamagedOne(t, n, connect(node, lateBy(500*time.Millisecond)))
+	})
+}
+
+func TestDamageEndsNoWatchWhoseRequestCrossesTheEndOfItsStream(t *testing.T) {
+	known.SlowBug(t, "streams-4", "the sound watch.*DataLoss")
+	n, node, _ := withDamage(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	requireWatchAfterDamagedOne(t, n, dial(t, lateBy(time.Minute), address))
 }
