@@ -1,13 +1,12 @@
 # known-N24: a caller without credentials learns two revisions
 
-**Open in part.** **Found by** [an earlier test of what a user meets](470-breaking-the-fixes.md). With authentication on, an empty transaction gives such a caller the store's revision, and `auth status` that of the users. Neither shows a key.
+**Open.** **Found by** [an earlier test of what a user meets](470-breaking-the-fixes.md). With authentication on, an empty transaction gives such a caller the store's revision, and `auth status` that of the users. Neither shows a key.
 
 **Cause.** Rights are checked for each key that a call names, and these name none.
 
-**Fixed: the transaction.** Every transaction takes a user, where etcd answers an empty one. `TestAnEmptyTransactionTakesAUser` in test/e2e failed before.
-
-**Still open: `auth status`,** which etcd 3.7 opened to anyone, and the header of a refused watch, after which some clients resume. A zero in either would be a wrong answer, and a refusal would break programs that ask whether to sign in.
-The HTTP port shows the store's revision to anyone too.
+**An attempt that was undone.** Every transaction was made to take a user. etcd answers an empty one, so `TestCairnLetsInWhomEtcdDoes` failed, and nothing was hidden: `auth status`, which etcd 3.7 opened to anyone,
+and the header of a refused watch have the revision too. A zero in either would be a wrong answer, and a refusal would break programs that ask whether to sign in.
+The HTTP port shows the store's revision to anyone as well.
 
 That callers on loopback are trusted while authentication is off stays as it is, since etcd's users rely on it.
 

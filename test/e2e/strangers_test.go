@@ -23,6 +23,9 @@ func TestACallerWithoutCredentialsLearnsNoRevision(t *testing.T) {
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1})
 	stranger := clustertest.Client(t, c.Endpoints()...)
 	enableAuthentication(t, stranger)
+	if r, err := stranger.Txn(ctx).Commit(); err == nil {
+		t.Errorf("a stranger was told the revision %d", r.Header.Revision)
+	}
 	if r, err := stranger.AuthStatus(ctx); err == nil && r.AuthRevision != 0 {
 		t.Errorf("a stranger was told the users' revision %d", r.AuthRevision)
 	}
@@ -49,15 +52,5 @@ func TestADeletedUsersCertificateCannotUseALease(t *testing.T) {
 	}
 	if errorOf(bob.Revoke(ctx, lease.ID)) == nil {
 		t.Error("it has revoked a lease")
-	}
-}
-
-func TestAnEmptyTransactionTakesAUser(t *testing.T) {
-	t.Parallel()
-	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1})
-	stranger := clustertest.Client(t, c.Endpoints()...)
-	enableAuthentication(t, stranger)
-	if r, err := stranger.Txn(ctx).Commit(); err == nil {
-		t.Errorf("a stranger was told the revision %d", r.Header.Revision)
 	}
 }

@@ -19,7 +19,7 @@ func (s *State) Authorize(caller auth.Caller, c *Command) auth.Refusal {
 	}
 	switch c.Kind {
 	case KindTxn:
-		return cmp.Or(s.requireUser(caller), s.authorizeTxn(caller, c.Txn, map[int64]bool{}))
+		return s.authorizeTxn(caller, c.Txn, map[int64]bool{})
 	case KindGrant, KindFence:
 		return s.requireUser(caller)
 	case KindRevoke:
@@ -50,7 +50,7 @@ func (s *State) AuthorizeLease(caller auth.Caller, access auth.Access, id int64)
 	return s.requireUser(caller)
 }
 
-// requireUser is for what names no key, and so takes no permission. A certificate may name anyone.
+// requireUser is for key leases and request ids, which may take no permission. A certificate may name anyone.
 func (s *State) requireUser(caller auth.Caller) auth.Refusal {
 	if s.policy.User(caller.Name) == nil {
 		return cmp.Or(s.policy.MayEnter(caller), auth.PermissionDenied)
