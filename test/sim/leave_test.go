@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -61,6 +62,10 @@ func init() {
 			{"replication/protocol/stepdown.go", "!m.bucketHasLog()", "m.vacancy == nil"}}},
 		mistake{name: "without voters, a node leaves at once", story: "TestANodeThatIsCutOffDoesNotLeave", edits: []edit{
 			{"replication/protocol/stepdown.go", "v != nil && (", "v != nil && (len(m.head.Voters) == 0 || "}}},
+		mistake{name: "a standby that is stopping does not take over", story: "TestAStandbyTakesOverInOrderToLeave", edits: []edit{
+			{"replication/protocol/leaderless.go", " || m.mustFlush()", ""}}},
+		mistake{name: "a standby waits out a dead leader's lease", story: "TestAStandbyLeavesAtOnce", edits: []edit{
+			{"replication/protocol/stepdown.go", "m.holderGone()", "false"}}},
 		mistake{name: "a node saves its log only once", story: "TestANodeSavesItsLogAgain", edits: []edit{
 			{"replication/protocol/savelog.go", "s.saved && s.last == m.log.last() ||", "s.saved ||"}}},
 		mistake{name: "a node leaves without saying what it holds", story: "TestALearnerThatIsDismissedSays", edits: []edit{
@@ -109,4 +114,43 @@ func TestANodeThatIsCutOffDoesNotLeaveWithUnflushedEntriesThoughThereAreNoVoters
 		n.kill()
 		n.start()
 	})
+}
+
+// strandStandbys has a leader without voters end, once the others have entries that the bucket lacks.
+func (w *world) strandStandbys(end func(*node)) (standbys []*node) {
+	leader := w.holder()
+	heal := leader.cutFromBucket()
+	w.runFor(second / 2)
+	end(leader)
+	heal()
+	w.runFor(second)
+	for _, n := range w.others(leader) {
+		w.expect(n.process.replica.Status().Last.Index > w.head.Tip.Index, "a standby has entries that the bucket lacks")
+	}
+	return w.others(leader)
+}
+
+// leaveWithin requires the nodes to stop cleanly in that time, and then starts all nodes.
+func (w *world) leaveWithin(limit time.Duration, nodes []*node) {
+	left := 0
+	for _, n := range nodes {
+		p := n.process
+		n.stop(func() {
+			w.expect(p.replica.Left(), "it has left")
+			left++
+		})
+	}
+	w.runFor(limit)
+	w.expect(left == len(nodes), "all have left")
+	for _, n := range w.nodes {
+		n.start()
+	}
+}
+
+func TestAStandbyLeavesAtOnceAfterItsLeaderIsKilled(t *testing.T) {
+	tell(t, usualPlan(3, 1), func(w *world) { w.leaveWithin(2*second, w.strandStandbys((*node).kill)) })
+}
+
+func TestAStandbyTakesOverInOrderToLeaveAfterItsLeaderFallsSilent(t *testing.T) {
+	tell(t, usualPlan(3, 1), func(w *world) { w.leaveWithin(leaveTimeout, w.strandStandbys((*node).losePower)) })
 }

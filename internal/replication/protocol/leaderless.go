@@ -109,7 +109,12 @@ func (m *Machine) chaseHead() {
 }
 
 func (m *Machine) eligible() bool {
-	return !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
+	return !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
+}
+
+// mustFlush reports whether only a leader can give the bucket this node's last entries. Without voters no log is saved.
+func (m *Machine) mustFlush() bool {
+	return len(m.head.Voters) == 0 && !m.record.Left && m.holdsThrough().Compare(m.head.Tip) > 0
 }
 
 // leaderLostAt returns since when this node has been without a leader, or 0.
