@@ -40,7 +40,10 @@ func recoverCommand() *cobra.Command {
 	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")
 	// This saves waiting out --outage-lease, which takes hours. It is off because nodes that are only cut off would go on confirming
 	// writes that are then dropped. Give it once you have seen that they are stopped. See journal/460-the-outage-lease.md.
-	flags.BoolVar(&options.AssumeStopped, "assume-stopped", false, "do not wait for the --outage-lease of the nodes that are given up; if they are running after all, what they go on confirming is lost")
+	flags.BoolVar(&options.AssumeStopped, "assume-stopped", false, "do not wait for the nodes that are given up; if they are running after all, what they go on confirming is lost, and their reads are stale")
+	// With an --outage-lease under six hours, this saves the difference. It is off because nodes that are only cut off would answer
+	// reads that lack the recovered cluster's writes. Give it if no client can reach them. See journal/bug-known-N16-a-quorum-that-was-given-up.md.
+	flags.BoolVar(&options.AcceptStaleReads, "accept-stale-reads", false, "wait only for the --outage-lease of the nodes that are given up; if they are running, they answer stale reads for up to six hours")
 	// The command once dialled the nodes. Scripts that still say how keep working.
 	for _, name := range []string{"reply-listen", "reply-advertise", "peer-cert-file", "peer-key-file", "peer-trusted-ca-file"} {
 		flags.String(name, "", "")
@@ -65,7 +68,7 @@ func recoverCommand() *cobra.Command {
 		plan, err := recovery.NewPlan(cmd.Context(), a, options)
 		if unheard, ok := errors.AsType[*recovery.UnheardError](err); ok {
 			return fmt.Errorf("%w.\nIf they are gone for good, make sure that they stay stopped, and give up what only they hold.\n"+
-				"If they may be a quorum, this waits for their --outage-lease to end, unless you add --assume-stopped:\n\n  %s",
+				"If they may be a quorum, this waits six hours or more, unless you add --assume-stopped:\n\n  %s",
 				err, commandGivingUp(cmd, append(options.GiveUp, unheard.Nodes...)))
 		}
 		if err != nil {

@@ -101,8 +101,16 @@ func TestNodesThatWereGivenUpAndWakeWithoutTheBucketConfirmNothing(t *testing.T)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 4*time.Second)
 	defer cancel()
+	read := make(chan error)
+	go func() {
+		_, err := client.Get(ctx, "lost")
+		read <- err
+	}()
 	if _, err := client.Put(ctx, "late", ""); err == nil {
 		t.Error("a write was confirmed after the recovery")
+	}
+	if <-read == nil {
+		t.Error("a linearizable read was answered after the recovery")
 	}
 	reconnect()
 	_, err := s.AwaitHead(s.ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })

@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -40,24 +39,5 @@ func TestATrustedDiskThatIsPutBackLosesNothing(t *testing.T) {
 		forgetful.start()
 		w.runFor(6 * second)
 		old.start()
-	})
-}
-
-// In the other run nobody has recovered the cluster, and reads must outlast the outage lease.
-func TestAQuorumThatWasGivenUpAnswersNoRead(t *testing.T) {
-	known.Bug(t, "N16", "stale read")
-	tellWithOutageLease(t, outagePlan(3, 10*second), func(w *world) {
-		leader := w.holder()
-		for _, n := range w.nodes {
-			n.cutFromBucket()
-		}
-		w.idle, w.forked = true, true
-		w.runFor(2 * w.outageLease)
-		// The recovered cluster shows its first entry.
-		last := w.newest()
-		w.extend("the recovered cluster", entry.Next(last.Position(), w.head.Epoch+1, last.Stamp(), entry.Body{}))
-		w.shown = w.newest().Position().Index
-		leader.process.read(second, func() {})
-		w.runFor(2 * second)
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// Config holds one process's limits and timing. Only Lease, Lock and TrustDisks bear on safety.
+// Config holds one process's limits and timing. Only Lease, ReadLeaseMin, Lock and TrustDisks bear on safety.
 type Config struct {
 	Self head.Member
 	// Zone names the machines that may fail together with this one, or is empty. See zones.go.
@@ -24,6 +24,8 @@ type Config struct {
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration
+	// ReadLeaseMin is no setting, since `cairn recover` must know it. See readlease.go.
+	ReadLeaseMin time.Duration
 	// Heartbeat is how often a leader speaks when it has nothing to say.
 	Heartbeat time.Duration
 	// LeaderTimeout is how long a node may give no sign of life before it counts
@@ -74,6 +76,7 @@ func DefaultConfig() Config {
 	return Config{
 		Replicas:        3,
 		Lease:           15 * time.Second,
+		ReadLeaseMin:    DefaultOutageLease,
 		Heartbeat:       50 * time.Millisecond,
 		LeaderTimeout:   200 * time.Millisecond,
 		ProgressTimeout: 500 * time.Millisecond,

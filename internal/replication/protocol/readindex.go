@@ -90,7 +90,7 @@ func (l *leader) leadershipConfirmed(w *pendingRead) bool {
 		landed = l.put.head.Tip
 	}
 	shown := max(l.committed, l.opening) // no read is answered before the opening entry commits
-	return !l.bound() && l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index) || shown >= w.exposed && l.votersVouch(w)
+	return !l.bound() && l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index) || shown >= w.exposed && l.hasReadLease() && l.votersVouch(w)
 }
 
 func (l *leader) votersVouch(w *pendingRead) bool {
@@ -103,7 +103,7 @@ func (l *leader) changeInDoubt() bool { return l.change != nil && l.change.inDou
 
 // vouchable reports whether the voters or the head seem to be there to vouch for reads.
 func (l *leader) vouchable() bool {
-	return l.quorumBacks() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
+	return l.hasReadLease() && l.quorumBacks() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
 		!l.bound() && l.now < l.headReads.answered+l.BucketTimeout
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,22 @@ func TestARecoveryOutlastsAndOutranksEveryHeir(t *testing.T) {
 		}
 		if waited := time.Since(began); waited < time.Hour || h.Recovered <= award.Last || h.Award != (head.Award{}) {
 			r.Errorf("after %v, it went from the award %v to epoch %d and the award %v", waited, award, h.Recovered, h.Award)
+		}
+	})
+}
+
+func TestARecoveryOutlastsTheReadsOfAQuorumUnlessStaleOnesAreAccepted(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){"the outage lease is an hour": func(r *ruin) {
+		r.strand("a", "b", "c")
+		r.award()
+	}}, func(r *ruin) {
+		for accepted, lease := range map[bool]time.Duration{false: 6 * time.Hour, true: time.Hour} {
+			began := time.Now()
+			p, err := r.survey(Options{GiveUp: []string{"a", "b", "c"}, AcceptStaleReads: accepted})
+			r.must(err)
+			if waited := time.Since(began); waited < lease || waited > 2*lease || strings.Contains(p.String(), "STALE") != accepted {
+				r.Errorf("with stale reads accepted: %v, it waited for %v and said: %v", accepted, waited, p)
+			}
 		}
 	})
 }

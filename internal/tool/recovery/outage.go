@@ -2,47 +2,56 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
-// A quorum that is cut off from the bucket goes on confirming writes until its outage lease ends, and
-// from here it looks the same as one that is dead. Nodes that stop, or stand still for a leader lease,
-// confirm nothing more without the bucket: see protocol/outage.go.
+// A quorum that is cut off from the bucket goes on confirming writes until its outage lease ends, and answering reads
+// until its read lease does. From here it looks the same as one that is dead. Nodes that stop, or stand still
+// for a leader lease, do neither without the bucket: see outage.go and readlease.go in package protocol.
 
-// outageLease returns for how long after their last put the unheard nodes may go on confirming writes, or 0 if they cannot.
-func (r *roll) outageLease() time.Duration {
+// outageLease returns for how long after their last put the unheard nodes may go on confirming writes, if they can serve at all.
+func (r *roll) outageLease() (_ time.Duration, mayServe bool) {
 	unheard, longest := r.unheard(), r.head.Keep.OutageLease
 	for _, n := range r.records {
 		longest = max(longest, n.Settings.OutageLease)
 	}
 	if !r.sound {
 		if len(unheard) < 2 { // which is the smallest quorum
-			return 0
+			return 0, false
 		}
-		return max(longest, protocol.DefaultOutageLease)
+		return max(longest, protocol.DefaultOutageLease), true
 	}
 	leads := slices.Contains(unheard, r.head.Holder.Name) || r.head.Award.ID != 0 // any voter may be an heir
 	voters := slices.DeleteFunc(unheard, func(name string) bool { return !r.head.Voters.Names(name) })
 	if !leads || len(voters) < max(r.head.Quorum, 2) { // an only voter stops with its leader lease
-		return 0
+		return 0, false
 	}
-	return longest
+	return longest, true
 }
 
-// awaitOutageLease returns once the nodes that are given up can confirm no more writes.
+// awaitOutageLease returns once the nodes that are given up can serve no more, but for what the operator accepts.
 func (p *Plan) awaitOutageLease(ctx context.Context, o Options) error {
-	lease := p.roll.outageLease()
+	writes, mayServe := p.roll.outageLease()
+	reads, unheard := protocol.DefaultConfig().ReadLease(writes), p.roll.unheard()
+	lease, advice := reads, "If you have seen that they are stopped or destroyed, give --assume-stopped"
 	switch {
-	case lease == 0:
+	case !mayServe:
 		return nil
 	case o.AssumeStopped:
-		p.assumedStopped = true
+		p.accepted = fmt.Sprintf("With --assume-stopped, nothing waits for %v. If they are in fact running, and only cut off from the bucket, "+
+			"they go on confirming writes for up to %v, and all of those are LOST too. They answer STALE reads for up to %v.\n", unheard, writes, reads)
 		return nil
+	case writes == reads:
+	case o.AcceptStaleReads:
+		lease = writes
+		p.accepted = fmt.Sprintf("With --accept-stale-reads, %v may answer STALE reads for up to %v, if they are only cut off from the bucket.\n", unheard, reads)
+	default:
+		advice += ". To wait only for their writes, which end with --outage-lease, give --accept-stale-reads"
 	}
-	o.Logger.Warn("the nodes that are given up may only be cut off, and still be confirming writes, so this waits for their --outage-lease to end. "+
-		"If you have seen that they are stopped or destroyed, give --assume-stopped", "nodes", p.roll.unheard(), "for", outlast(lease))
+	o.Logger.Warn("the nodes that are given up may only be cut off, and still be serving, so this waits until they must have stopped. "+advice, "nodes", unheard, "for", outlast(lease))
 	return watchHead(ctx, p.archive, p.head, outlast(lease))
 }

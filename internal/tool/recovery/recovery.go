@@ -47,7 +47,9 @@ type Options struct {
 	AcceptLoss bool
 	// AssumeStopped does not wait for the outage lease of the nodes that are given up.
 	AssumeStopped bool
-	Logger        *slog.Logger
+	// AcceptStaleReads waits for that, but not for their read lease.
+	AcceptStaleReads bool
+	Logger           *slog.Logger
 }
 
 // A Plan is what survives of a cluster.
@@ -56,9 +58,9 @@ type Plan struct {
 	cluster uint64
 	head    head.Version // that is to be replaced
 	// backed is that head, with the backlog that nodes have saved from their disks.
-	backed         head.Version
-	assumedStopped bool
-	roll           roll
+	backed   head.Version
+	accepted string // the risk that the operator takes by not waiting
+	roll     roll
 	choice
 	// If the head is not the newest, loss says why, and survivors stand in for it. Otherwise they tell only of a gap.
 	loss      error

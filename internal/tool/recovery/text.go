@@ -25,10 +25,7 @@ func (p *Plan) String() string {
 	}
 	fmt.Fprintf(&s, "from %s.\n", source)
 	p.describeLosses(&s)
-	if p.assumedStopped {
-		fmt.Fprintf(&s, "With --assume-stopped, nothing waits for %v. If they are in fact running, and only cut off from the bucket, "+
-			"they go on confirming writes for up to %v, and all of those are LOST too.\n", p.roll.unheard(), p.roll.outageLease())
-	}
+	s.WriteString(p.accepted)
 	if len(p.roll.logs) > 0 {
 		s.WriteString("The saved logs stay under logs/. They hold keys and values, so delete them once you are content.\n")
 	}

@@ -1,5 +1,5 @@
-// Package outage is a model of the outage lease and the backlog on the disks (protocol/outage.go and
-// spill.go), and of what `cairn recover` waits for (tool/recovery/outage.go). It searches every state.
+// Package outage is a model of the outage lease, the read lease and the backlog on the disks (protocol/outage.go,
+// readlease.go and spill.go), and of what `cairn recover` waits for (tool/recovery/outage.go). It searches every state.
 //
 // A leader and two followers write, spill and trim. Any node may sleep and wake, and the bucket takes
 // a put or not as it pleases. The epoch ends by a takeover or by a recovery. Clocks are exact, messages
@@ -15,6 +15,7 @@ const (
 	nodes, quorum      = 3, 2 // node 0 leads
 	entries            = 2
 	lease, outageLease = 1, 3 // in ticks
+	readLease          = 4
 )
 
 // rules are the shipped ones, if none of the mistakes is set.
@@ -24,6 +25,7 @@ type rules struct {
 	timed bool
 
 	neverEnds, ignoresGaps, waitsOnlyALease, oneSealBreaksAQuorum bool
+	readsNeverEnd, readsIgnoreGaps, waitsOnlyForWrites            bool
 	spillsUncommitted, trimsBeforeSpilling, spillLacksTip         bool
 }
 
@@ -74,13 +76,13 @@ func (r rules) next(s state, yield func(state)) {
 	}
 
 	timed(func(t *state) { // time passes
-		t.age, t.quorumAge = min(s.age+1, outageLease), min(s.quorumAge+1, lease)
+		t.age, t.quorumAge = min(s.age+1, readLease), min(s.quorumAge+1, lease)
 		if hears {
 			t.quorumAge = 0
 		}
 		t.forfeited = s.forfeited || t.quorumAge >= lease && !r.ignoresGaps
 		if s.watching {
-			t.watched = min(s.watched+1, outageLease)
+			t.watched = min(s.watched+1, readLease)
 		}
 	})
 	for i, n := range s.node {
@@ -119,6 +121,9 @@ func (r rules) next(s state, yield func(state)) {
 		})
 	}
 	if s.ended {
+		if hears && (s.age < lease || (s.age < readLease || r.readsNeverEnd) && (!s.forfeited || r.readsIgnoreGaps)) {
+			with(func(t *state) { t.fault = "a read is answered after its epoch has ended" })
+		}
 		return
 	}
 	if leads { // a put lands, with or without a chunk
@@ -162,7 +167,7 @@ func (r rules) mayRecover(s state) bool {
 	givenUp := all &^ s.sealed
 	mayCommit := givenUp.has(0) && givenUp.size() >= quorum && !(r.oneSealBreaksAQuorum && s.sealed != 0)
 	assumeStopped := givenUp&^s.stopped == 0
-	return s.watched >= outageLease || s.watched >= lease && (!mayCommit || assumeStopped || r.waitsOnlyALease)
+	return s.watched >= readLease || r.waitsOnlyForWrites && s.watched >= outageLease || s.watched >= lease && (!mayCommit || assumeStopped || r.waitsOnlyALease)
 }
 
 func (r rules) search() (fault string, states int) {
@@ -192,6 +197,7 @@ func TestNoWriteIsLostOrConfirmedTooLate(t *testing.T) {
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, r := range []rules{
 		{timed: true, neverEnds: true}, {timed: true, ignoresGaps: true}, {timed: true, waitsOnlyALease: true}, {timed: true, oneSealBreaksAQuorum: true},
+		{timed: true, readsNeverEnd: true}, {timed: true, readsIgnoreGaps: true}, {timed: true, waitsOnlyForWrites: true},
 		{spillsUncommitted: true}, {trimsBeforeSpilling: true}, {spillLacksTip: true},
 	} {
 		if fault, _ := r.search(); fault == "" {
