@@ -42,6 +42,9 @@ func (l *leader) hearsVoters() bool {
 	return l.quorumIs(l.live)
 }
 
+// CutOff reports whether this node leads, and no longer hears a quorum of the head's voters.
+func (m *Machine) CutOff() bool { return m.leader != nil && !m.leader.hearsVoters() }
+
 // quorumIs reports whether this leader and the voters of which that holds make a quorum.
 func (l *leader) quorumIs(that func(*peer) bool) bool {
 	count := 0

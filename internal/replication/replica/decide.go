@@ -51,6 +51,7 @@ type proposer struct {
 	clockEpoch  entry.Epoch
 	deadlines   *store.Deadlines   // of clockEpoch
 	renewals    unansweredRenewals // of clockEpoch
+	closed      bool               // see StopLeaseClock
 	housekeepAt time.Duration
 	waiting     line[arrival]
 	rotateAt    protocol.MonoTime
@@ -87,10 +88,14 @@ func (r *Replica) Propose(body entry.Body) {
 	r.ProposeEntry(r.Salt.Next(r.newest().Position(), r.Route().Epoch, r.stamp(), body))
 }
 
+// StopLeaseClock is the input for this node having closed its doors to clients, as all the others may have.
+func (r *Replica) StopLeaseClock() { r.closed = true }
+
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
+// A leader that is cut off cannot see the renewals that wait at its followers.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
-	if stuck || !r.Route().MaintainsKeyLeases {
+	if stuck || r.closed || r.CutOff() || !r.Route().MaintainsKeyLeases {
 		return
 	}
 	r.clock += min(elapsed, r.ProgressTimeout)
