@@ -128,6 +128,11 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 		if err := m.Refresh(ctx); err != nil {
 			return err
 		}
+		// Or the bucket may be behind the cluster, by as many writes as a disk holds.
+		const backlogMax = 10_000_000_000
+		if foreign() && r.StartRevision < s.history.Current().Revision()+backlogMax && m.AwaitPresent(ctx) != nil && foreign() {
+			return stream.Refuse(ctx, r.StartRevision, errMayBeBehind)
+		}
 	}
 	for (r.StartRevision == 0 || foreign()) && s.catchUpWithRequest() != nil {
 		if err := awaitLeader(ctx, stream); err != nil {
