@@ -313,6 +313,7 @@ Each is true of the commits that it names.
 - [730](730-checking-succession-zones-and-overload.md) The promise check, with succession, inlets and overload
 - [830](830-checking-guests.md) The promise check, with guests and encryption
 - [835](835-trying-to-break-the-door-and-conditional-puts.md) Trying to break the door, the takeover and conditional puts
+- [860](860-judging-service-in-an-outage.md) 860: Judging service in an outage
 - [825](825-trying-to-break-encryption-and-guests.md) Trying to break encryption, guests and long lists
 - [731](731-a-second-reading-of-changed-tests.md) A second reading of the tests that changed
 - [820](820-the-last-figures.md) The last figures of the release, beside both earlier versions and etcd
@@ -644,7 +645,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [stores-L4](bug-stores-L4-a-bad-sector-in-a-snapshot.md) One unreadable snapshot in a `file://` bucket kept the node from starting
 - [tools-2, tools-3](bug-tools-2-adopt-reopens-a-closed-home.md) `cairn adopt --from` made a second home from an original that had moved on
 - [tools-7](bug-tools-7-a-restore-overwrites-the-familys-ledger.md) A restore from a backup into the old prefix overwrote the family's ledger
-- [callers-1](bug-callers-1-a-repeated-grant-gets-anothers-lease.md) A repeated grant was given somebody else's lease (open in part)
+- [callers-1](bug-callers-1-a-repeated-grant-gets-anothers-lease.md) A repeated grant was given somebody else's lease
 - [clients-E4](bug-clients-E4-a-progress-request-pins-a-stream.md) A progress request kept a watch stream from moving back to its zone
 - [clients-E8](bug-clients-E8-a-clean-stop-ends-quiet-watches.md) A clean restart ended stock clients' quiet watches as compacted
 - [known-F51](bug-known-F51-a-stranger-stops-a-write.md) Another user can stop a write whose request id names nobody (open)
@@ -685,10 +686,10 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N24](bug-known-N24-what-a-stranger-learns.md) A caller without credentials learns two revisions
 - [known-N33](bug-known-N33-a-renewal-is-told-less.md) In a flood, a renewal was told 9 s of 10 (open)
 - [known-N40](bug-known-N40-a-slow-answer-has-too-long-a-ttl.md) A TTL is too long if its answer takes over 200 ms to reach the client (open)
-- [known-N41](bug-known-N41-checks-of-health-mislead.md) Checks of health mislead
-- [known-N42](bug-known-N42-stops-that-are-not-clean.md) Two stops are not clean, and a read-only node stays ready without its key
+- [known-N41](bug-known-N41-checks-of-health-mislead.md) Checks of health misled
+- [known-N42](bug-known-N42-stops-that-are-not-clean.md) A call failed as the last node stopped, and a read-only node stayed ready without its key
 - [known-N49](bug-known-N49-the-go-client-panics.md) etcd's Go client can panic with "send on closed channel" (open)
-- [known-N52](bug-known-N52-a-deleted-users-certificate.md) A deleted user's certificate can still use leases
+- [known-N52](bug-known-N52-a-deleted-users-certificate.md) A deleted user's certificate could use leases
 - [kubernetes-W1](bug-kubernetes-W1-a-rollout-in-an-outage.md) `helm upgrade` stopped a pod while none was ready
 - [moves-2](bug-moves-2-an-empty-prefix-is-no-proof.md) `cairn adopt` took an empty prefix for proof that there was no other home
 - [moves-5](bug-moves-5-a-move-splits-the-ledger.md) After a move, one family had two ledgers, which gave out the same block
@@ -711,24 +712,24 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [disks-4](bug-disks-4-recover-did-not-wait-for-damaged-nodes.md) `cairn recover` went on while damaged nodes were still saving their pieces
 - [disks-5](bug-disks-5-a-node-left-and-was-then-counted.md) A node exited with 0, and the leader then confirmed a write on its acknowledgement
 - [known-J14](bug-known-J14-a-leader-put-back-with-its-memory.md) A leader that was put back with its memory used revisions twice
-- [known-J26](bug-known-J26-round-trips-of-two-seconds.md) Nodes with a round trip of over two seconds never connect
+- [known-J26](bug-known-J26-round-trips-of-two-seconds.md) Nodes with a round trip of over two seconds never connected
 - [known-N10](bug-known-N10-a-head-put-back-twice.md) A head that was put back twice within half a second gave two histories
 - [known-N11](bug-known-N11-two-winners-with-no-records.md) Two winners of one epoch both lead if the records are deleted with the head
 - [known-N13](bug-known-N13-a-rollback-with-the-records.md) A leader that was away went on from a head that was put back with the records
 - [known-N14, known-N15](bug-known-N14-a-disk-that-is-put-back.md) A disk that is trusted and put back loses its last writes
-- [known-N16](bug-known-N16-a-quorum-that-was-given-up.md) A quorum that `cairn recover` has given up goes on answering reads
+- [known-N16](bug-known-N16-a-quorum-that-was-given-up.md) A quorum that `cairn recover` has given up went on answering reads
 - [known-N25](bug-known-N25-a-leader-dies-as-an-outage-begins.md) No heir replaces a leader that dies as an outage begins
-- [known-N26](bug-known-N26-the-line-stays-shut.md) The line of succession stays shut if a voter dies as an outage begins
+- [known-N26](bug-known-N26-the-line-stays-shut.md) The line of succession stayed shut if a voter died as an outage began
 - [known-N29](bug-known-N29-a-flood-over-slow-links.md) Under a flood over slow links, a leader drops its voters
-- [known-N36](bug-known-N36-memory-in-a-long-restore.md) A follower in a long restore passes its bound on memory
-- [known-N37](bug-known-N37-a-backlog-does-not-drain.md) A backlog is still on the disks a minute after the faults end
+- [known-N36](bug-known-N36-memory-in-a-long-restore.md) A follower in a long restore passed its bound on memory
+- [known-N37](bug-known-N37-a-backlog-does-not-drain.md) A backlog was still on the disks a minute after the faults had ended
 - [known-N38](bug-known-N38-a-slow-restore-begins-again.md) A node was not ready a minute after the bucket had returned
 - [known-R1c](bug-known-R1c-one-more-put.md) A leader that was cut off puts the head once more, over an older one that was put back
 - [moves-8](bug-moves-8-an-emptied-backup-looked-healthy.md) A backup that was emptied under `--follow` looked healthy
 - [moves-9](bug-moves-9-a-lost-first-chunk.md) A backup's lost first chunk was not copied again
-- [outages-P2](bug-outages-P2-an-heir-that-was-away.md) An heir that was away for a lease serves nothing until the bucket is back
-- [replication-B1](bug-replication-B1-replicas-change-in-an-outage.md) A change of `--replicas` that falls due in an outage stops all writes
-- [replication-B4](bug-replication-B4-a-pause-early-in-an-outage.md) After a short pause early in an outage, two of three voters are no quorum
+- [outages-P2](bug-outages-P2-an-heir-that-was-away.md) An heir that was away for a lease served nothing until the bucket was back
+- [replication-B1](bug-replication-B1-replicas-change-in-an-outage.md) A change of `--replicas` that fell due in an outage stopped all writes
+- [replication-B4](bug-replication-B4-a-pause-early-in-an-outage.md) After a short pause early in an outage, two of three voters were no quorum
 - [stores-L1](bug-stores-L1-own-history-filled-the-disk.md) `cairn serve` filled its disk with its own history, for good
 - [tools-10](bug-tools-10-no-guest-after-a-clean-stop.md) A node that stopped cleanly as an outage began did not come back as a guest
 - [tools-4](bug-tools-4-the-last-copy-lacked-confirmed-writes.md) `last-copy-*.db` lacked confirmed writes that its node held
@@ -747,7 +748,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N34](bug-known-N34-calls-time-out-in-an-overload.md) In an overload, calls time out where they should be refused
 - [known-N35](bug-known-N35-watchers-behind-a-proxy.md) Watchers behind a proxy fall far behind in an overload
 - [known-N39](bug-known-N39-a-snapshot-with-no-room.md) A snapshot can fail as compacted on a node with no room
-- [stress-T1](bug-stress-T1-a-lease-with-very-long-keys.md) The end of a lease with very long keys takes a node past its memory
+- [stress-T1](bug-stress-T1-a-lease-with-very-long-keys.md) The end of a lease with very long keys took a node past its memory
 - [answers-4](bug-answers-4-a-restart-follows-an-edited-head.md) A node that restarts follows a head that was edited to name the old key
 - [heads-1](bug-heads-1-nospace-does-not-clear.md) A single node's `NOSPACE` did not clear until its disk had more room
 - [keys-1](bug-keys-1-a-dead-node-opens-a-clone.md) A node that had been killed opened a clone of a cluster that had stopped cleanly
@@ -760,3 +761,20 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N46](bug-known-N46-two-fixes-with-no-model.md) Two fixes of the protocol had no change to a model
 - [known-N48](bug-known-N48-tests-that-fail-by-chance.md) Tests that failed by chance on a starved machine
 - [known-N51](bug-known-N51-what-was-never-run.md) Cases that had never been run
+- [callers-6](bug-callers-6-a-compaction-as-a-watch-resumes.md) A quiet watch of etcd's Go client ends as compacted if a compaction comes just as it resumes (open)
+- [callers-7](bug-callers-7-a-grant-is-told-nospace.md) A repeated grant was told `database space exceeded`, though it was applied
+- [callers-8](bug-callers-8-haproxy-has-a-write-repeated.md) Behind HAProxy in `mode http`, a write without an id can be applied twice (open)
+- [callers-9](bug-callers-9-a-cancellation-goes-unanswered.md) Through a proxy, the cancellation of a watch that had lost its right went unanswered
+- [drills-1](bug-drills-1-the-last-copy-of-a-deposed-leader.md) The last copy with the highest number was a deposed leader's
+- [drills-2](bug-drills-2-an-empty-voter-at-a-new-endpoint.md) An empty node that replaced a lost voter was shut out at a new endpoint
+- [edges-3](bug-edges-3-full-by-memory-refuses-shrinking.md) A store that was full by memory refused to make a value smaller
+- [guests-1](bug-guests-1-giving-up-a-guest-excused-a-gap.md) Giving up a node that had left cleanly excused a gap in the bucket
+- [heads-2](bug-heads-2-a-standby-could-not-leave.md) A standby that was stopped after its leader had died exited with 1
+- [known-X6](bug-known-X6-a-crowd-of-clients.md) A large fleet on package `client` falters if the nodes are short of CPU (open)
+- [ledger-1](bug-ledger-1-a-stall-after-the-outage-lease.md) With `--succession`, a stall after the outage lease had ended stopped all reads
+- [ledger-3](bug-ledger-3-leases-aged-during-a-clean-stop.md) A clean restart ended key leases that were held
+- [ledger-4](bug-ledger-4-leases-aged-at-a-cut-off-leader.md) A held key lease ended while its leader was cut off
+- [ledger-5](bug-ledger-5-ready-before-the-backlog-has-drained.md) Every node was ready while the bucket had none of an outage's writes
+- [ledger-6](bug-ledger-6-a-young-revision-was-called-compacted.md) A read-only node said that the newest revision was compacted
+- [moves-10](bug-moves-10-a-closed-original-in-use.md) Two ways to go on using an original that has moved
+- [weakened-a18](bug-weakened-a18-a-refusal-and-other-users.md) A refusal under an id spoke only of one user's copies (open in part)
