@@ -7,6 +7,8 @@ func init() {
 	}
 }
 
+var shutsUnheard = edit{"replication/protocol/succession.go", "case !l.hearsVoters():", "case false:"}
+
 var successionMistakes = []mistake{
 	{name: "a bound leader's head names what is not committed", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
 		{"replication/protocol/succession.go", "!l.bound() || index <= l.committed", "true"}}},
@@ -17,11 +19,11 @@ var successionMistakes = []mistake{
 	{name: "a bound leader vouches for the present", story: "TestADeposedLeadersHeadDoesNotVouch", edits: []edit{
 		{"replication/protocol/succession.go", "min(l.wall, l.succession.ledWall)", "l.wall"}}},
 	{name: "the line is shut without a quorum", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
-		{"replication/protocol/succession.go", "case l.vouchedBy(l.head.Voters, &pendingRead{probe: s.shutProbe}):", "default:"}}},
+		{"replication/protocol/succession.go", "case l.vouchedBy(l.head.Voters, &pendingRead{probe: s.shutProbe}):", "default:"}, shutsUnheard}},
 	{name: "the line opens before a quorum has what the bucket confirmed", story: "TestTheLineDoesNotOpenBefore", edits: []edit{
 		{"replication/protocol/succession.go", " && l.quorumIndex(l.head.Voters) >= max(l.opening, newest.Tip.Index)", ""}}},
 	{name: "the voters change under an open line", story: "TestTheVotersDoNotChangeUntil", edits: []edit{
-		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}}},
+		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}, noRehearsal}},
 	{name: "a bound leader's word closes its epoch", seed: 281, edits: []edit{
 		{"replication/protocol/takeover.go", " && !m.bound()", ""}}},
 	{name: "a voter seals for an heir though the line is shut", seed: 251, edits: []edit{
@@ -41,8 +43,7 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", " || !m.wouldInheritLease()", ""}}},
 	{name: "a voter that was away for a lease takes a turn", story: "TestAnHeirServesThoughItWasAwayForALease", edits: []edit{
 		{"replication/protocol/heir.go", " || !m.wouldInheritLease()", ""}}},
-	{name: "a deaf leader shuts the line", story: "TestAnHeirReplacesALeaderThatGoesDeaf", edits: []edit{
-		{"replication/protocol/succession.go", "case !l.hearsVoters():", "case false:"}}},
+	{name: "a deaf leader shuts the line", story: "TestAnHeirReplacesALeaderThatGoesDeaf", edits: []edit{shutsUnheard}},
 	{name: "an heir that has no outage lease stays", story: "TestAnHeirWhoseTimesRunOut", edits: []edit{
 		{"replication/protocol/stepdown.go", "if l.inheritedNothing() {", "if false {"}}},
 	{name: "an heir that has no outage lease takes its voters' away", story: "TestAnHeirWhoseTimesRunOut", edits: []edit{
@@ -54,7 +55,7 @@ var successionMistakes = []mistake{
 	{name: "a bound leader leaves a sealed voter out until the bucket is back", story: "TestAVoterThatSealedForAnHeirWho", edits: []edit{
 		{"replication/protocol/outage.go", "l.succession.shutProbe == 0", "false"}}},
 	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
-		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}}},
+		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}, noRehearsal}},
 	{name: "a bound leader sets out to change its voters as an outage begins", story: "TestAVoterThatDiesEarly", edits: []edit{
 		{"replication/protocol/outage.go", " || l.bound())", ")"}, noRehearsal}},
 	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
