@@ -762,7 +762,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N48](bug-known-N48-tests-that-fail-by-chance.md) Tests that failed by chance on a starved machine
 - [known-N51](bug-known-N51-what-was-never-run.md) Cases that had never been run
 - [callers-6](bug-callers-6-a-compaction-as-a-watch-resumes.md) A quiet watch of etcd's Go client ends as compacted if a compaction comes just as it resumes (open)
-- [callers-7](bug-callers-7-a-grant-is-told-nospace.md) A repeated grant was told `database space exceeded`, though it was applied
+- [callers-7](bug-callers-7-a-grant-is-told-nospace.md) A repeated grant is told `database space exceeded`, though it was applied (open)
 - [callers-8](bug-callers-8-haproxy-has-a-write-repeated.md) Behind HAProxy in `mode http`, a write without an id can be applied twice (open)
 - [callers-9](bug-callers-9-a-cancellation-goes-unanswered.md) Through a proxy, the cancellation of a watch that had lost its right went unanswered
 - [drills-1](bug-drills-1-the-last-copy-of-a-deposed-leader.md) The last copy with the highest number was a deposed leader's
@@ -778,3 +778,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ledger-6](bug-ledger-6-a-young-revision-was-called-compacted.md) A read-only node said that the newest revision was compacted
 - [moves-10](bug-moves-10-a-closed-original-in-use.md) Two ways to go on using an original that has moved
 - [weakened-a18](bug-weakened-a18-a-refusal-and-other-users.md) A refusal under an id spoke only of one user's copies (open in part)
+- [ledger-2](bug-ledger-2-a-node-without-its-log-never-exits.md) A node that lost its data directory in an outage never exited

@@ -33,7 +33,7 @@ func ForWholeCall(ctx context.Context, request any, err error) error {
 	switch {
 	case ofLease && (why.Code() == codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)):
 		return rpctypes.ErrGRPCTimeout // the Go client knows its errors by their words, and to repeat these calls does no harm
-	case ofLease && (requestid.IsRefused(err) || errors.Is(err, rpctypes.ErrGRPCNoSpace) && IsGoClient(ctx)):
+	case ofLease && requestid.IsRefused(err):
 		return requestid.InDoubt(why.Code(), err)
 	case For(call.UserAgent()).library != npmEtcd3 || isMalformed(err):
 		return err
