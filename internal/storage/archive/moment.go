@@ -41,7 +41,8 @@ func (a *Archive) AwaitTime(ctx context.Context, at time.Time, home HomeCheck) e
 	return a.await(ctx, at, false, home)
 }
 
-// AwaitPresent is AwaitTime for the moment of the call. It goes by the leader's clock where that differs from this machine's.
+// AwaitPresent is AwaitTime for the moment of the call. This machine's clock has no say, since
+// one that is behind by less than a put takes looks right. It goes by the time in a head that was made since.
 func (a *Archive) AwaitPresent(ctx context.Context, home HomeCheck) error {
 	return a.await(ctx, a.opts.Now(), true, home)
 }
@@ -58,14 +59,16 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 		}
 		if present && len(counters) < headsToPresent && !slices.Contains(counters, v.Counter) {
 			counters, waited = append(counters, v.Counter), 0
-			if len(counters) == headsToPresent || v.Written > a.opts.Now().UnixMilli() {
-				at = time.UnixMilli(v.Written)
+			at = time.UnixMilli(v.Written)
+		}
+		last, err := v.Tip.Index, error(nil)
+		if !present || len(counters) == headsToPresent {
+			if then := at.UnixMilli(); (then < v.Flushed || present && then == v.Flushed) && v.Flushed <= v.Written {
+				return nil
 			}
+			last, err = a.lastEntryBy(ctx, v.Manifest, at)
 		}
-		if at.UnixMilli() < v.Flushed && v.Flushed <= v.Written {
-			return nil
-		}
-		switch last, err := a.lastEntryBy(ctx, v.Manifest, at); {
+		switch {
 		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
 		case err != nil || last < v.Tip.Index:
 			return err

@@ -71,9 +71,9 @@ func TestThePresentIsProvedWhateverTheLeadersClockSays(t *testing.T) {
 				}
 				return nil
 			}
-			// The first renewal may have been on its way, so only a right clock can go by that.
+			// The first renewal may have been on its way, and a clock that is a little behind looks right.
 			err := New(l.Bucket, o).AwaitPresent(l.Ctx, atHome)
-			if alive && (err != nil || skew != 0 && renewals < 2) || !alive && !errors.Is(err, ErrNotRetained) {
+			if alive && (err != nil || renewals < 2) || !alive && !errors.Is(err, ErrNotRetained) {
 				t.Errorf("with a leader %v ahead, and alive: %t, it ended after %d renewals with %v", skew, alive, renewals, err)
 			}
 		}
