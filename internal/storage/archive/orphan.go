@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -55,4 +56,11 @@ func isOrphan(name string, chunks []head.Chunk) bool {
 		}
 	}
 	return false
+}
+
+// IsUnderOtherKey reports whether a data object is encrypted, under none of h's keys. It needs no key.
+func (a *Archive) IsUnderOtherKey(ctx context.Context, o bucket.Object, h *head.Head) (bool, error) {
+	start, err := a.startOf(ctx, o)
+	id := firstKey(start)
+	return id != crypt.ID{} && !slices.Contains(h.Encryption, id), err
 }

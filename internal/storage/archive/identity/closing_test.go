@@ -1,10 +1,17 @@
 package identity_test
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -31,4 +38,21 @@ func TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted(t *testing.T) { putBa
 func TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted(t *testing.T) {
 	known.Bug(t, "moves-10", "it is adopted")
 	putBackAfterAMove(t, true)
+}
+
+// An earlier home keeps the chunks that have expired since, and a recovery would ask for their key.
+func TestACopyIsNotAdoptedWithLeftoversUnderARetiredKey(t *testing.T) {
+	for key, refused := range map[string]bool{"old": true, "new": false} {
+		h := newHome(t)
+		v := Must(openAt(h.store, homeURL).CurrentHead(t.Context()))
+		v.Encryption = crypttest.Ring(t, "new").Needed()
+		Must(h.store.Put(t.Context(), objname.Head, v.Encode(), bucket.Condition{}))
+		p := h.withCopies()
+		_, record := store.Empty().Apply(entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{}))
+		Must(archive.New(p[besideURL], archive.Options{Keys: crypttest.Ring(t, key)}).PutChunk(t.Context(), homeCluster, 1, entry.Origin, []entry.Record{record}))
+		_, err := adopt(Reopen(p.open(besideURL), func(o *archive.Options) { o.WithoutData = true }), AdoptOptions{})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "retired") {
+			t.Errorf("under the %s key: %v", key, err)
+		}
+	}
 }

@@ -166,8 +166,9 @@ func (o *original) compareFolder(ctx context.Context, c *adoptee, prefix string)
 		if _, isData := objname.ClusterOf(want.Name); !isData {
 			continue
 		}
+		copied, has := copies[want.Name]
+		delete(copies, want.Name)
 		group.Go(func() error {
-			copied, has := copies[want.Name]
 			same, err := has && copied.Bytes == want.Bytes, error(nil)
 			if same && (want.ETag == "" || want.ETag != copied.ETag) {
 				same, err = sameBytes(ctx, o.Archive, c.Archive, want.Name)
@@ -178,7 +179,21 @@ func (o *original) compareFolder(ctx context.Context, c *adoptee, prefix string)
 			return err
 		})
 	}
+	for _, extra := range copies {
+		if cluster, _ := objname.ClusterOf(extra.Name); cluster == c.head.Cluster && len(c.head.Encryption) > 0 {
+			group.Go(func() error { return c.checkLeftover(ctx, extra) })
+		}
+	}
 	return group.Wait()
+}
+
+// checkLeftover judges an object that only c has, as an earlier home does. A recovery would ask for its key.
+func (c *adoptee) checkLeftover(ctx context.Context, o bucket.Object) error {
+	retired, err := c.IsUnderOtherKey(ctx, o, &c.head.Head)
+	if retired {
+		return fmt.Errorf("the copy also has %s, under a key that has been retired. Delete all that the original lacks, but for identity/ and revisions. So %w", o.Name, ErrOriginalInUse)
+	}
+	return err
 }
 
 func sameBytes(ctx context.Context, x, y *archive.Archive, name string) (bool, error) {
