@@ -6,6 +6,6 @@
 
 **Fix.** Each node notes the last entry that was confirmed while the bucket was in trouble. A leader is not ready until the head has reached it, and tells the others.
 
-**Cost.** Nodes are ready up to a flush later after any such trouble. **Left.** A process that starts after the outage has noted nothing.
+**Cost.** Nodes are ready up to a flush later after any such trouble. **Left.** A process that starts after the outage has noted nothing. In a run of the first script the three nodes were never all ready too early, but two were for 0.6 s, perhaps after a takeover.
 
 **Test.** `TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage` in test/e2e.

@@ -75,6 +75,10 @@ func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) {
 	page := &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 100}
 	page.Revision = must(f.kv().Range(t.Context(), page)).Header.Revision
 	page.Key = []byte("k0100")
+	for range 200 { // other lists get their first pages
+		n.Put("other", "")
+		must(f.kv().Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 1}))
+	}
 	for range 3 {
 		putKeys(n, "k", 200, strings.Repeat("n", 2000))
 		n.Flush()

@@ -17,6 +17,11 @@ const (
 	// each until it has been idle for keptViewIdle. A list whose pages go to the nodes in turn leaves each idle for long.
 	keptViewsMax = 16
 	keptViewIdle = 30 * time.Second
+	// The view of a first page takes no work, and every read with a limit leaves one. More of those are kept while they cost
+	// little, up to as many as are quick to look through.
+	begunViewsMax = 512
+	// A write copies its path through the trees, which is up to about pathFactor times what it counts as having displaced.
+	pathFactor = 8
 	// When room is short, views that have been idle for about so much longer than others go first.
 	idleStep = 2 * time.Second
 	// A view puts off the sweeps of the cache for shortViewLife, by when most have gone. After that each sweep walks it.
@@ -59,14 +64,26 @@ func (k keptViews) use(revision int64) *past {
 	return nil
 }
 
-// add expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
 func (k *keptViews) add(p *past) {
 	if len(*k) == keptViewsMax {
-		end := func(p *past) time.Time { return p.used.Add(min(p.used.Sub(p.began), keptViewIdle)) }
-		idlest := slices.MinFunc(*k, func(a, b *past) int { return end(a).Compare(end(b)) })
-		*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+		k.dropIdlest()
 	}
 	*k = append(*k, p)
+}
+
+// dropIdlest expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
+func (k *keptViews) dropIdlest() {
+	end := func(p *past) time.Time { return p.used.Add(min(p.used.Sub(p.began), keptViewIdle)) }
+	idlest := slices.MinFunc(*k, func(a, b *past) int { return end(a).Compare(end(b)) })
+	*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+}
+
+// unsharedBytes estimates what the views, which are in the order of their states, keep alive beside what the first does.
+func (k keptViews) unsharedBytes() (bytes int64) {
+	for i := 1; i < len(k); i++ {
+		bytes += min(pathFactor*(k[i].published-k[i-1].published), k[i].base.MemoryBytes())
+	}
+	return bytes
 }
 
 // KeepForNextPage keeps a state for the list that has just had a page of it, and has more to come.
@@ -82,7 +99,10 @@ func (h *History) KeepForNextPage(state *store.State, first bool) {
 	} else if h.kept.use(revision) == nil {
 		p = &past{revision: revision, tenure: newTenure(state, h.published)}
 		p.first = true
-		h.begun.add(p)
+		h.begun = append(h.begun, p)
+		for len(h.begun) > begunViewsMax || len(h.begun) > keptViewsMax && h.begun.unsharedBytes() > h.roomForViews()/4 {
+			h.begun.dropIdlest()
+		}
 	}
 }
 
@@ -126,8 +146,7 @@ func rank(all []*tenure, now time.Time) []*tenure {
 // unaffordable returns the tenures that keep too much alive. Any may keep twice Options.RecentBytes. Those that are being read
 // share as much again, and half of the memory that the live keys leave unused: a restore needs the rest. The caller holds mu.
 func (h *History) unaffordable(now time.Time) map[*tenure]bool {
-	free := 2 * h.options.RecentBytes
-	room := free + max(0, h.options.KeysBytes-h.Current().MemoryBytes())/2
+	free, room := 2*h.options.RecentBytes, h.roomForViews()
 	costly := slices.DeleteFunc(h.tenures(), func(t *tenure) bool { return h.published-t.published <= free })
 	ended, charged := map[*tenure]bool{}, map[*store.State]bool{}
 	for _, t := range rank(costly, now) {
@@ -139,6 +158,10 @@ func (h *History) unaffordable(now time.Time) map[*tenure]bool {
 		}
 	}
 	return ended
+}
+
+func (h *History) roomForViews() int64 {
+	return 2*h.options.RecentBytes + max(0, h.options.KeysBytes-h.Current().MemoryBytes())/2
 }
 
 func (h *History) expireViews(now time.Time) {
