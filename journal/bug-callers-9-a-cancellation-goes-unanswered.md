@@ -10,3 +10,6 @@ That node then knew no such id, and a cancellation of an unknown id gets no answ
 **Cost.** None is known.
 
 **Tests.** In internal/server/proxy, the last step of `TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight` failed before. `TestAWatchThatIsSaidToHaveEndedGetsNoEvents` shows that the mark is no way round a permission.
+
+**Another lead, which was no bug.** Once, python3-etcd3 saw a denied write as `ConnectionFailedError`. All of 12,000 such writes got `permission denied`, at three nodes and a proxy.
+With the other two nodes paused they got `request timed out`, which that client shows as this error. A node asks the leader before it denies, since it may not have heard of a right.

@@ -165,6 +165,8 @@ func (c *Channel) tryPick(ctx context.Context, method string) (_ *grpcclient.Con
 	conn := result.SubConn.(*subConn).conn.Load()
 	if conn == nil { // it has just ended, and the pool is being told
 		result.Done(balancer.DoneInfo{})
+	} else {
+		conn.Label(result.Metadata)
 	}
 	return conn, result.Done, state.replaced, nil
 }

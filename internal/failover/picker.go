@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 const (
@@ -56,6 +58,7 @@ type picker struct {
 	cluster       uint64 // its identity, which a Retrier remembers for longer than a pool may last
 	usable, ready []*node
 	subs          map[*node]balancer.SubConn // of the usable, and of those that are only shunned
+	labels        map[*node]metadata.MD      // name the same as the addressees of calls
 	homes         []home
 	leader        *node
 	failure       error // for every call, once no node has been usable for a while
@@ -65,12 +68,14 @@ type picker struct {
 // it must be called again.
 func (p *pool) publish(now time.Time) (next time.Time) {
 	k, newest := &picker{pool: p, cluster: cmp.Or(p.served.identity, p.served.cluster), subs: map[*node]balancer.SubConn{}}, p.newestView()
+	k.labels = map[*node]metadata.MD{}
 	hasChoice := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && now.After(n.shunnedUntil) })
 	for _, n := range p.nodes {
 		n.works.Store(n.ready())
 		if !n.usable() || n.link.behindTooLong(now) {
 			continue
 		}
+		k.labels[n] = metadata.Pairs(extension.AddresseeKey, extension.Addressee{Home: k.cluster, Recovered: p.recovered, Member: n.member}.String())
 		if k.subs[n] = n.sub; newest != nil && n.member == newest.Leader {
 			k.leader = n
 		}
@@ -98,13 +103,15 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 	default:
 		state, k.failure = connectivity.TransientFailure, cmp.Or(p.refusal(), p.unreachable())
 	}
-	if old := p.picker.Load(); old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) ||
+	if old := p.picker.Load(); old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) || !maps.EqualFunc(old.labels, k.labels, sameLabel) ||
 		!slices.Equal(old.usable, k.usable) || !slices.Equal(old.homes, k.homes) || old.leader != k.leader || !errors.Is(old.failure, k.failure) {
 		p.picker.Store(k)
 		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
 	}
 	return next
 }
+
+func sameLabel(a, b metadata.MD) bool { return maps.EqualFunc(a, b, slices.Equal) }
 
 func (p *pool) unreachable() error {
 	// Why a node that answers is not used is the more telling.
@@ -155,7 +162,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	}
 	// A lock may be granted long after its node last received anything.
 	answersAtOnce := info.FullMethodName != lockMethod && info.FullMethodName != campaignMethod
-	return balancer.PickResult{SubConn: k.subs[n], Done: func(done balancer.DoneInfo) {
+	return balancer.PickResult{SubConn: k.subs[n], Metadata: k.labels[n], Done: func(done balancer.DoneInfo) {
 		n.calls.Add(-1)
 		a.countIn(nil)
 		if renews {

@@ -17,6 +17,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -50,6 +51,7 @@ type Conn struct {
 	socket            net.Conn
 	scheme, authority string
 	ended             func(tags []any)
+	label             atomic.Value  // a metadata.MD
 	written           chan struct{} // wakes the writer
 
 	// These belong to the reader.

@@ -27,6 +27,11 @@ func (s *stream) appendFields(fields []string, ctx context.Context, method strin
 		}
 	}
 	md, _ := metadata.FromOutgoingContext(ctx)
+	label, _ := s.conn.label.Load().(metadata.MD)
+	return appendMetadata(appendMetadata(fields, md), label)
+}
+
+func appendMetadata(fields []string, md metadata.MD) []string {
 	for key, values := range md {
 		for _, value := range values {
 			fields = append(fields, key, value)
@@ -34,6 +39,9 @@ func (s *stream) appendFields(fields []string, ctx context.Context, method strin
 	}
 	return fields
 }
+
+// Label sets metadata that every later call has beside its own.
+func (c *Conn) Label(md metadata.MD) { c.label.Store(md) }
 
 // writeHeaders needs the lock.
 func (c *Conn) writeHeaders(s *stream, fields []string) {

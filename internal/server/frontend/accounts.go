@@ -59,8 +59,11 @@ func (s *Frontend) vetMessage(ctx context.Context, bytes int) error {
 	return s.options.Vet(ctx)
 }
 
-// ClientFor returns the account to charge a new gRPC call to.
+// ClientFor returns the account to charge a new gRPC call to, or why the call is turned away.
 func (s *Frontend) ClientFor(ctx context.Context) (*quota.Account, error) {
+	if err := s.views.checkAddressee(ctx); err != nil {
+		return nil, err
+	}
 	c := connectionOf(ctx)
 	if c == nil {
 		return s.accountOn(ctx, s.gatewayClient(ctx)), nil

@@ -1,16 +1,20 @@
 package frontend
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -58,6 +62,33 @@ func (v *views) current() *encodedView {
 	default:
 		return v.newest.Load()
 	}
+}
+
+var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster or node")
+
+// checkAddressee turns away a call that is meant for another history. A write's sole copy is only for the very node that
+// it names: if a balancer gave it to two, one could apply it after the other had answered that it changed nothing.
+func (v *views) checkAddressee(ctx context.Context) error {
+	to, named := extension.AddresseeOf(ctx)
+	if !named {
+		return nil
+	}
+	var own *extension.View
+	if v.newest.Load() != nil {
+		own = &v.current().view
+	}
+	if own == nil || !own.SharesHistoryWith(to) {
+		own = &v.refresh().view
+	}
+	if !own.SharesHistoryWith(to) {
+		return errMisdirected
+	}
+	if own.Self != to.Member {
+		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
+			return errMisdirected
+		}
+	}
+	return nil
 }
 
 // A subscriber is a client that follows the cluster.

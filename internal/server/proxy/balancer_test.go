@@ -1,0 +1,154 @@
+package proxy_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/proxy"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// balance returns the address of a balancer that ends HTTP/2. It takes the stream of views to one address, and each other call to that which choose returns.
+func balance(t *testing.T, views string, choose func() string) string {
+	h2c := new(http.Protocols)
+	h2c.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{Protocols: h2c}
+	s := httptest.NewUnstartedServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(r *httputil.ProxyRequest) {
+		if r.Out.URL.Scheme, r.Out.URL.Host = "http", views; r.In.URL.Path != extension.FollowPath {
+			r.Out.URL.Host = choose()
+		}
+	}, ModifyResponse: func(r *http.Response) error {
+		if r.Header.Get("Grpc-Status") != "" { // ReverseProxy would not end the stream with these headers
+			r.Trailer = http.Header{"Grpc-Status": r.Header["Grpc-Status"], "Grpc-Message": r.Header["Grpc-Message"]}
+		}
+		return nil
+	}})
+	s.Config.Protocols = h2c
+	s.Start()
+	t.Cleanup(func() { s.CloseClientConnections(); s.Close(); transport.CloseIdleConnections() })
+	return s.Listener.Addr().String()
+}
+
+// altered is a node that says something else of its cluster.
+type altered struct {
+	*apitest.Node
+	alter func(*etcdapi.Cluster)
+}
+
+func (a altered) Cluster() etcdapi.Cluster {
+	c := a.Node.Cluster()
+	a.alter(&c)
+	return c
+}
+
+func serveAltered(t *testing.T, node *apitest.Node, alter func(*etcdapi.Cluster)) string {
+	_, address := node.Serve(t, altered{node, alter}, etcdapi.Options{})
+	return address
+}
+
+func TestNoOtherHistoryServesACallThatABalancerTakesToIt(t *testing.T) {
+	t.Parallel()
+	for name, alter := range map[string]func(*etcdapi.Cluster){
+		"another cluster":        func(c *etcdapi.Cluster) { c.ID, c.Identity, c.Recovered = 8, 2, 1 },
+		"a copy":                 func(c *etcdapi.Cluster) { c.Identity, c.Recovered = 2, 1 },
+		"from before a recovery": func(c *etcdapi.Cluster) { c.Identity = 1 },
+	} {
+		for _, route := range []string{"package", "proxy"} {
+			t.Run(name+" by "+route, func(t *testing.T) {
+				t.Parallel()
+				node, stranger := apitest.NewNode(t), apitest.NewNode(t)
+				own, other := serveAltered(t, node, func(c *etcdapi.Cluster) { c.Identity, c.Recovered = 1, 1 }), serveAltered(t, stranger, alter)
+				var calls atomic.Int64
+				address := balance(t, own, func() string { return []string{own, other}[calls.Add(1)%2] })
+				config := clientv3.Config{DialOptions: client.DialOptions()}
+				if route == "proxy" {
+					config, address = clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}})
+				}
+				c := dial(t, config, address)
+				for i := range int64(4) {
+					must(t, errorOf(c.Put(t.Context(), "key", "")))
+					r, err := c.Get(t.Context(), "key")
+					if must(t, err); len(r.Kvs) != 1 || r.Kvs[0].Version != i+1 || stranger.History.Current().Get(key) != nil {
+						t.Fatalf("after %d puts it reads %v, and the other has %v", i+1, r.Kvs, stranger.History.Current().Get(key))
+					}
+				}
+			})
+		}
+	}
+}
+
+// anyKV confirms every put, whomever it is meant for.
+type anyKV struct{ pb.UnimplementedKVServer }
+
+func (anyKV) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
+	return &pb.PutResponse{Header: new(pb.ResponseHeader)}, nil
+}
+
+func TestNoEtcdServesACallThatABalancerTakesToIt(t *testing.T) {
+	known.Bug(t, "edges-1", "confirmed by another cluster")
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	etcd := grpc.NewServer()
+	pb.RegisterKVServer(etcd, anyKV{})
+	go etcd.Serve(l)
+	defer etcd.Stop()
+	own := serveAltered(t, apitest.NewNode(t), func(*etcdapi.Cluster) {})
+	var calls atomic.Int64
+	c := dial(t, clientv3.Config{DialOptions: client.DialOptions()}, balance(t, own, func() string { return []string{l.Addr().String(), own}[calls.Add(1)%2] }))
+	if r, err := c.Put(t.Context(), "key", ""); err == nil && r.Header.ClusterId == 0 {
+		t.Error("a put was confirmed by another cluster")
+	}
+}
+
+// deliverTwice has package client told that its compare has failed. Then the key is deleted, and a member gets the same copy again.
+func deliverTwice(t *testing.T, member uint64) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	node := apitest.NewNode(t)
+	var sent atomic.Pointer[metadata.MD]
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		md, _ := metadata.FromIncomingContext(ctx)
+		sent.Store(&md)
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	c := dial(t, clientv3.Config{DialOptions: client.DialOptions()}, address)
+	must(t, errorOf(c.Put(ctx, string(key), "")))
+	told, err := pb.NewKVClient(c.ActiveConnection()).Txn(ctx, createKey())
+	must(t, err)
+	again := metadata.NewOutgoingContext(ctx, *sent.Load())
+	must(t, errorOf(c.Delete(ctx, string(key))))
+	late := connect(t, serveAltered(t, node, func(c *etcdapi.Cluster) { c.Self = member }))
+	if _, err := pb.NewKVClient(late).Txn(again, createKey()); !told.Succeeded && node.History.Current().Get(key) != nil {
+		t.Error("its compare failed, and then it was applied")
+	} else if !strings.Contains(fmt.Sprint(err), "meant for") {
+		t.Error(err)
+	}
+}
+
+func TestACopyThatABalancerAlsoTakesToAnotherNodeDoesNotContradictItsAnswer(t *testing.T) {
+	t.Parallel()
+	deliverTwice(t, 2)
+}
+
+func TestACopyThatABalancerTakesToOneNodeTwiceDoesNotContradictItsAnswer(t *testing.T) {
+	known.Bug(t, "edges-4", "and then it was applied")
+	deliverTwice(t, 1)
+}
