@@ -27,14 +27,14 @@ var promptMethods = []string{
 	pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
 }
 
-// begin takes the calls of one connection that need wait for nothing but the leader.
+// begin takes the calls of one connection that need wait for nothing but the leader. One that requires a leader also waits for its loss.
 func (s *Server) begin(calls []*grpcserver.Call) {
 	now := time.Now()
 	trips := make([]*replica.Call, 0, len(calls))
 	var ready []*grpcserver.Call
 	for _, rpc := range calls {
 		ctx := rpc.Hurried()
-		if deadline, ok := ctx.Deadline(); ok && deadline.Before(now) || s.admit(ctx, rpc.Method(), nil, s.leaderlessFor(ctx)) != nil {
+		if deadline, ok := ctx.Deadline(); ok && deadline.Before(now) || s.leaderlessFor(ctx) != nil || s.admit(ctx, rpc.Method(), nil, nil) != nil {
 			continue
 		}
 		if rpc.Method() != pb.KV_Range_FullMethodName {

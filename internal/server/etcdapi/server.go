@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +24,6 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -197,10 +195,11 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := s.admit(ctx, info.FullMethod, request, s.leaderlessFor(ctx)); err != nil {
+	leaderless := s.leaderlessFor(ctx)
+	if err := s.admit(ctx, info.FullMethod, request, leaderless); err != nil {
 		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
 	}
-	return s.handleAdmitted(ctx, request, info, handler)
+	return s.handleAdmitted(ctx, request, info, requiringLeader(leaderless, info.FullMethod, handler))
 }
 
 func (s *Server) handleAdmitted(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
@@ -246,15 +245,6 @@ type streamWithContext struct {
 }
 
 func (s streamWithContext) Context() context.Context { return s.ctx }
-
-// leaderlessFor returns the Backend's Leaderless if the caller requires a
-// leader, or else nil.
-func (s *Server) leaderlessFor(ctx context.Context) <-chan struct{} {
-	if slices.Contains(incoming.Values(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
-		return s.backend.Leaderless()
-	}
-	return nil
-}
 
 // hasCaughtUp reports whether the node has a state that it may answer from.
 func (s *Server) hasCaughtUp() bool {
