@@ -31,6 +31,8 @@ var outageMistakes = []mistake{
 		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
 	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{
 		{"replication/replica/restore.go", "case !d.shelving && unshelved", "case a.Quota.MemoryBytes == 0:\ncase !d.shelving && unshelved"}}},
+	{name: "slow links empty the voters", story: "TestVotersThatSlowLinksHoldBack", edits: []edit{
+		{"replication/protocol/voters.go", " || l.onlyLinksLag()", ""}}},
 	{name: "the quorum changes while a backlog drains", story: "TestWritesGoOnThoughAChangeOfReplicasIsDueWhile", edits: []edit{
 		{"replication/protocol/voters.go", " || len(l.spill.chunks) > 0", ""}}},
 	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{

@@ -177,8 +177,10 @@ func TestTheLineOpensThoughAVoterDiesAsAnOutageBegins(t *testing.T) {
 }
 
 func TestALeaderKeepsItsVotersUnderAFloodOverSlowLinks(t *testing.T) {
-	known.SlowBug(t, "known-N29", "not so: the voters stay")
-	tell(t, usualPlan(3, 3), func(w *world) {
+	if hurried() {
+		t.Skip("each telling takes half a minute")
+	}
+	tellTimes(t, (*tellings+9)/10, usualPlan(3, 3), func(w *world) {
 		leader, voters := w.holder(), w.head.Voters
 		setRate := func(bytesPerSecond int64) {
 			for _, n := range w.others(leader) {
@@ -191,6 +193,21 @@ func TestALeaderKeepsItsVotersUnderAFloodOverSlowLinks(t *testing.T) {
 			w.expect(len(w.head.Voters) == len(voters), "the voters stay")
 		}
 		setRate(0)
+	})
+}
+
+// Without voters, its successor would wait out the lease.
+func TestVotersThatSlowLinksHoldBackReplaceTheirLeaderAtOnce(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.valueBytes, p.requestGap = 3<<10, 20*ms
+	tell(t, p, func(w *world) {
+		leader := w.holder()
+		leader.limitPeerLinks(20_000)
+		w.expectGap(20*second, 2*second)
+		leader.kill()
+		w.expectGap(10*second, 8*second)
+		leader.limitPeerLinks(0)
+		leader.start()
 	})
 }
 

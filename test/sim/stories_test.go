@@ -17,10 +17,12 @@ import (
 var tellings = flag.Uint64("tellings", 10, "how many seeds each story is told with")
 
 // tell starts a cluster under load, runs the story, and requires health after it.
-func tell(t *testing.T, p plan, story func(w *world)) {
+func tell(t *testing.T, p plan, story func(w *world)) { tellTimes(t, *tellings, p, story) }
+
+func tellTimes(t *testing.T, times uint64, p plan, story func(w *world)) {
 	t.Parallel()
 	var gaps []time.Duration
-	for seed := uint64(1); seed <= *tellings && (seed == 1 || !hurried()); seed++ {
+	for seed := uint64(1); seed <= times && (seed == 1 || !hurried()); seed++ {
 		var trace io.Writer
 		if seed == *oneSeed {
 			trace = os.Stdout
