@@ -19,3 +19,5 @@ missed their deadline of 10 s, which breaks promise 55. With 16 cores none did, 
 
 **Without voters,** the promise check's seed 271107 broke promise 12 on a starved machine. A leader was paused for 20 s. Its successor waited out the lease, bid after 17.1 s and served at 19 s, and its first head landed as the pause ended.
 Two other such pauses stopped writes for 19.4 and 19.8 s, and passed. The announcement is the likely cause of the time after the bid, but that was not shown, and this case has no test of its own.
+
+**Looked at again.** Each wait in C3 ends, and each keeps one history or keeps a live leader, so nothing was tuned. [The rehearsal of a change of voters](bug-replication-B4-a-pause-early-in-an-outage.md) adds no request to a takeover.

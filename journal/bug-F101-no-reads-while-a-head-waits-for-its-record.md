@@ -9,3 +9,6 @@
 **Why it is open.** To commit without the record would undo [R1](bug-R1-a-head-that-is-put-back.md)'s fix. To undo F5's brings back stale reads, which are worse. Nothing else was tried.
 
 **Test.** `TestWithoutVotersReadsGoOnThoughPutsAreRefusedInTheMiddleOfWrites` in test/sim, marked.
+
+**Looked at again,** with the other stalls of an outage. F101 cannot be avoided by beginning nothing that only the bucket can finish: the put before this one has just landed, and every write needs both the head and the record.
+The leader sees the same whether or not a read-only node shows that head. A fix must therefore change what such a node shows, which [582](582-the-stalls-that-a-takeover-reaches.md#those-that-stay) turned down. Nothing was built.

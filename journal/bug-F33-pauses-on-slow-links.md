@@ -31,3 +31,6 @@ The long story is over 1 s in all ten seeds there, in six at 710dbe3, and in non
 
 **Attacked** at dad9ca1, with real processes, links of 150 kB/s to both followers, and 100 ms a request. No write was lost and no read stale, also when the leader was killed meanwhile.
 The fix made no difference that two runs of each build could show: on a busy machine the longest pause was 1.3 to 1.4 s with it, and 1.3 s at 785a99f. A second reader found the long story's limit, load and seeds unchanged.
+
+**Looked at again.** F33 is two or three commits through the bucket in a row, and no wait without an end, so nothing was tuned. Since [N29](bug-known-N29-a-flood-over-slow-links.md)'s fix the voters stay however far slow links hold them back,
+so such pauses can also come where the leader used to do without voters.

@@ -45,3 +45,6 @@ A second reader found that the simulation's check of reads had only become stric
 
 **Still open** as the cost above. Without voters it is [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md). With them, reads stay stopped after the disks are back, until the bucket is.
 `TestReadsGoOnWithoutTheBucketThoughTheVotersWereLateToSyncTheLastHead` in test/sim is marked.
+
+**Looked at again.** What is left of F5 has two runs that look alike to the leader: one with a read-only node that shows the last head's entries, and one without. A read that lacks them is stale in the first.
+To show them is to commit after the lease, which `--outage-lease 0` forbids. Nothing was built.

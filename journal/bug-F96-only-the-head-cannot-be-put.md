@@ -13,3 +13,6 @@ If all puts fail, reads go on. That breaks promise 34. Nothing is lost, and no a
 And a second writer of the head is a risk to everything, in order to cure a stall. A leader that never gave way would stop writes whenever the fault is its own.
 
 **Test.** `TestReadsGoOnWhileOnlyTheRecordsCanBePut` in test/sim, marked.
+
+**What is left of F96** is marked in `TestReadsOutlastTheWritesWhileOnlyTheRecordsCanBePut`. That story and `TestALeaderThatAloneCanPutOnlyItsRecordGivesWayWhenWritesStop` look alike to every node until a follower puts the head.
+The leader must stay in the first, and go in the second. A follower could try by putting the head's own bytes again. That was not built: such a put may land on a head that has been put back, and it can change the ETag under a bid.

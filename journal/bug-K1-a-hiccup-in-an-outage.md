@@ -42,3 +42,6 @@ A later trial would only narrow that window, since the seal must come before the
 
 We worked through letting the sealed voters vouch for reads, and did not build it. A bid that is in doubt may have landed, and its winner can commit through the bucket with no voter's help.
 So every node that has had a report would first have to promise not to serve, and to keep that through a later win. That risks a stale read to cure a stall.
+
+**K1's two runs look alike.** Voters B and C have sealed the epoch, B's bid gets no answer, and then A and C lose the bucket and B. In one run the bid was lost. In the other it landed, and B confirms writes through the bucket.
+A read at A or C would be stale in the second. If B is still heard it could promise not to serve, but that needs the new message above. [A rehearsal](bug-replication-B4-a-pause-early-in-an-outage.md) adds nothing here, since the trial is one.
