@@ -46,6 +46,16 @@ func TestWritesGoOnThoughAChangeOfReplicasIsDueWhileABacklogDrains(t *testing.T)
 	})
 }
 
+func TestARestartedNodeIsNotReadyWhileItsVoteIsRehearsed(t *testing.T) {
+	tell(t, outagePlan(3, time.Hour), func(w *world) {
+		n := w.follower()
+		w.stopCleanly(n)
+		n.start()
+		w.finely("it is ready", func() bool { return n.process.replica != nil && n.process.replica.Status().Ready })
+		w.expect(w.head.Voters.Contains(n.process.self), "it votes")
+	})
+}
+
 func TestTwoVotersAreAQuorumThoughOnePausedEarlyInAnOutage(t *testing.T) {
 	p := outagePlan(3, time.Hour)
 	p.config.Lease = 15 * second
