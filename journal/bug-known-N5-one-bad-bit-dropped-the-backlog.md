@@ -19,7 +19,7 @@ A damaged description of a saved log is written again, and not taken for a saved
 
 Where only a log leads over a hole in the chunks, the command holds all that follows in memory.
 
-**An encrypted log** stored its key once, so damage to the manifest still cost every entry. The wrapped key is now in `key.spare` too, which needs no new format, and only a salvage reads.
+**An encrypted log** stored its key once, so damage to the manifest still cost every entry. The wrapped key is now in a spare file too, which needs no new format, and only a salvage reads.
 It costs one more sync at a start. A disk that is too full for it goes without. `TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry` was marked.
 
 **Tests.** `TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk` and `TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted` in internal/tool/recovery. The second takes over the claim about a log to which no chunks lead from `TestARecoveryReadsNoSavedBacklogIntoMemory`.

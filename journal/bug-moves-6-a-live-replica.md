@@ -11,7 +11,7 @@ A node whose disk may be [needed](bug-moves-7-a-node-waits-while-it-is-needed.md
 
 **Weighed.** A greeting to the leader shows the same. But the node would have to publish its record first, which at a clone or in a recovery counts as a node that runs.
 
-**Cost.** The leader makes one more get in each third of a lease, and the others one in three leases. Under a leader of an earlier release a new endpoint waits for the latter. A crashed node at a new endpoint waits half a lease.
+**Cost.** The leader makes one more get in each third of a lease. Under a leader of an earlier release [the old test applies](bug-copies-holes-in-the-fixes-of-copies-and-keys.md). A crashed node at a new endpoint waits half a lease.
 
 **Left,** as cases of X10. A store that is replicated both ways shows each side's puts to the other, just as one store does. And a crashed node, with its disk, cannot tell a replica that has fallen behind from its own store after a crash of all nodes.
 

@@ -121,17 +121,14 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 	})
 }
 
-// admitApplicants lets in the nodes that wait at new endpoints. The leader looks for them as often as it renews its lease,
-// and so does a node that has none: its takeover may wait for them. The others look now and then,
-// since a leader of an earlier release never does.
+// admitApplicants lets in the nodes that wait at new endpoints. The leader looks for them as often as
+// it renews its lease, and so does a node that has none: its takeover may wait for them.
 func (p *deps) admitApplicants(ctx context.Context, r role) {
-	looked := time.Now()
 	every(ctx, p.Protocol.Lease/3, func() {
 		s := r.Status()
-		if p.ReadOnly || !s.Leading && s.Leader != "" && time.Since(looked) < identityCheckLeases*p.Protocol.Lease {
+		if p.ReadOnly || !s.Leading && s.Leader != "" {
 			return
 		}
-		looked = time.Now()
 		if err := identity.AdmitApplicants(ctx, p.archive, s.Head.Cluster, p.identity); err != nil {
 			p.logger.Debug("cannot admit the nodes at new endpoints", "error", err)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The leader has confirmed the write with this node's help, and has died before it could say so.
@@ -26,16 +27,22 @@ func TestALastCopyHasTheWritesThatItsNodeHasNotShown(t *testing.T) {
 	}
 }
 
+func numberOf(path string) (n uint64) {
+	_, _ = fmt.Sscanf(filepath.Base(path), "last-copy-%d.db", &n) // any other name ranks lowest
+	return n
+}
+
 func TestADeposedLeadersLastCopyHasALowerNumberThanItsSuccessors(t *testing.T) {
-	number := func(path string) (n uint64) {
-		if _, err := fmt.Sscanf(filepath.Base(path), "last-copy-%d.db", &n); err != nil {
-			t.Fatal(err)
-		}
-		return n
-	}
 	deposed, lagging, successor := lastCopyOfLog(t, 1, 60, nil), lastCopyOfLog(t, 2, 5, nil), lastCopyOfLog(t, 2, 10, nil)
-	if number(deposed) >= number(lagging) || number(lagging) >= number(successor) {
+	if numberOf(deposed) >= numberOf(lagging) || numberOf(lagging) >= numberOf(successor) {
 		t.Error("out of order:", deposed, lagging, successor)
+	}
+}
+
+func TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease(t *testing.T) {
+	known.Bug(t, "copies-4", "outranks")
+	if lagging := lastCopyOfLog(t, 1, 5, nil); numberOf(lagging) >= numberOf("last-copy-31.db") {
+		t.Error(lagging, "outranks it")
 	}
 }
 

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -35,14 +37,38 @@ func (m *member) readPeersRecord(ctx context.Context, name string) (head.Node, e
 
 func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.identity }
 
+// checkIdentity returns an adoption if the bucket has another identity than this node.
+func (m *member) checkIdentity(ctx context.Context) error {
+	id, err := identity.Stored(ctx, m.archive, m.peers.Cluster)
+	if m.isOtherIdentity(id) {
+		m.otherHome.Store(id)
+		return adoption{}
+	}
+	return err
+}
+
+// readOwnRecords leaves out the records of an adopted copy's nodes, whose marks would speak against this node's
+// own bucket for good. Those from before a move have another identity too, and stay.
+func (m *member) readOwnRecords(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
+	records, err := m.archive.ReadNodesBeyond(ctx, h, except)
+	if slices.ContainsFunc(records, func(n head.Node) bool { return m.isOtherIdentity(n.Identity) && n.Seen.Check(h) != nil }) {
+		if failure := m.checkIdentity(ctx); !head.IsLoss(failure) {
+			err = cmp.Or(err, failure)
+		}
+	}
+	return slices.DeleteFunc(records, func(n head.Node) bool { return n.Identity != 0 && n.Identity == m.otherHome.Load() }), err
+}
+
 // refuseStranger returns a head.Loss if h, which the bucket has just given, does not go on from what this node has committed.
 func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	known := m.head.Load()
 	switch mark := known.Mark(); {
 	case mark.SameLeader(h) && h.Tip.Epoch == known.Tip.Epoch:
 		return nil
-	case h.Recovered > known.Recovered || mark.Check(h) != nil: // the replica starts over, or halts
+	case mark.Check(h) != nil: // the replica halts
 		return nil
+	case h.Recovered > known.Recovered: // it starts over, and then takes any identity
+		return m.checkIdentity(ctx)
 	}
 	var met bool
 	var committed entry.Position
@@ -55,10 +81,8 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	}); err != nil || met {
 		return err
 	}
-	if id, err := identity.Stored(ctx, m.archive, h.Cluster); err != nil {
+	if err := m.checkIdentity(ctx); err != nil {
 		return err
-	} else if m.isOtherIdentity(id) {
-		return adoption{}
 	}
 	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
 		committed = spilled

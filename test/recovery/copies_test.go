@@ -58,7 +58,7 @@ func (s *scene) awaitMention(n *cluster.Node, text string) {
 
 func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 	t.Parallel()
-	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "cloned": "leads to a clone"} {
+	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "recovered": "leads to a copy", "cloned": "leads to a clone"} {
 		t.Run(kind, func(t *testing.T) {
 			s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
 			s.writeSome("early")
@@ -67,10 +67,14 @@ func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 			}
 			onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
 			s.cloneInto(onCopy)
-			if kind == "adopted" {
+			if kind != "cloned" {
 				s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
 			} else {
 				onCopy.forgetEndpoints()
+			}
+			if kind == "recovered" {
+				onCopy.replaceHead(nil)
+				onCopy.recover()
 			}
 			s.startAll()
 			reconnect := s.cutFromBucket()
@@ -102,6 +106,7 @@ func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 			}
 			leadTo(s)
 			reconnect()
+			s.must(s.AwaitReady(s.ctx))
 			s.requireAllKept()
 		})
 	}

@@ -248,6 +248,7 @@ func (r *Ring) Recall(replaced []ID, seen head.Mark) {
 }
 
 // Assume stands in for a head until there is one. Those of the file's keys that are among found count as needed, if any are.
+// The first that was found encrypts, whatever the file's order.
 func (r *Ring) Assume(found ...ID) {
 	if r == nil {
 		return
@@ -255,6 +256,7 @@ func (r *Ring) Assume(found ...ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if ids := slices.DeleteFunc(slices.Clone(r.inFile), func(id ID) bool { return !slices.Contains(found, id) }); len(ids) > 0 {
+		slices.SortFunc(ids, func(x, y ID) int { return slices.Index(found, x) - slices.Index(found, y) })
 		r.needed = ids
 	}
 }

@@ -46,6 +46,8 @@ type Node struct {
 	Saved entry.Position `json:"saved,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
+	// Admits says that this process lets in nodes at new endpoints, which one of an earlier release does not.
+	Admits bool `json:"admits,omitempty"`
 	// HasPass says that a later process may start as a guest, and take in entries while this record still stands.
 	HasPass bool `json:"has_pass,omitempty"`
 	// Holds is the last entry on the disk of a node that has left, has remains, or is saving a sealed log, which the bucket may lack.

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file finds out whether encryption keys go with a bucket whose head cannot tell.
@@ -25,6 +27,22 @@ func (a *Archive) FindKeys(ctx context.Context, cluster uint64, older head.Manif
 	if err != nil {
 		return nil, err
 	}
+	logs, err := a.SavedLogs(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	// The present key goes first: that of whatever was written furthest on in the history.
+	seen := map[string]head.Mark{}
+	for _, l := range logs {
+		seen[path.Clean(SavedLogName(l))] = l.Seen
+	}
+	ages := map[string][]uint64{}
+	for _, o := range objects {
+		name, _ := objname.Parse(o.Name) // which is zero for a log's
+		k := seen[path.Dir(o.Name)]
+		ages[o.Name] = []uint64{uint64(max(name.Last, k.Tip.Index)), k.Counter, uint64(o.Modified.UnixMilli())}
+	}
+	slices.SortFunc(objects, func(x, y bucket.Object) int { return slices.Compare(ages[y.Name], ages[x.Name]) })
 	found, err := collect(ctx, a, objects, func(ctx context.Context, o bucket.Object) (crypt.ID, error) {
 		start, err := a.startOf(ctx, o)
 		return firstKey(start), err

@@ -11,6 +11,10 @@ import (
 // Only those two need be written to free it from an old key. A directory that is bound to no cluster has no entries, and stores
 // no key: the file's keys are not yet known to be the right ones.
 
+// spareKeyName is one that a release without the spare deletes, as a file of witnesses that no manifest names.
+// It would otherwise leave the spare under a key that it retires.
+const spareKeyName = "ffffffffffffffff" + witnessSuffix
+
 // Key returns the directory's key, or nil if it is not encrypted.
 func (l *Log) Key() *crypt.Key { return l.key }
 
@@ -44,7 +48,7 @@ func (l *Log) keepSpareKey(wrapped []byte) error {
 	if l.keys == nil || wrapped != nil && l.spareKeyUnder == crypt.IDOf(wrapped) {
 		return nil
 	}
-	if wrapped != nil && l.create(spareKeyName, func(f File) error { return writeAndSync(f, wrapped, 0) }) == nil {
+	if wrapped != nil && l.create(spareKeyName, func(f File) error { return writeAndSync(f, appendChecksum(wrapped), 0) }) == nil {
 		l.spareKeyUnder = crypt.IDOf(wrapped)
 		return nil
 	}
@@ -52,9 +56,9 @@ func (l *Log) keepSpareKey(wrapped []byte) error {
 	return l.remove(spareKeyName)
 }
 
-// readSpareKey returns nil if there is no sound one.
-func (l *Log) readSpareKey() *crypt.Key {
-	wrapped, _ := l.fs.ReadFile(l.path(spareKeyName))
-	key, _ := l.keys.Unwrap(wrapped)
-	return key
+// readSpareKey returns the wrapped key, or nil if there is no sound one.
+func (l *Log) readSpareKey() []byte {
+	file, _ := l.fs.ReadFile(l.path(spareKeyName))
+	wrapped, _ := cutChecksum(file)
+	return wrapped
 }

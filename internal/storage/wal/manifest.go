@@ -67,16 +67,26 @@ func (m *manifest) encode() []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, s.file), uint64(s.size))
 		b = codec.AppendBool(binary.LittleEndian.AppendUint64(b, s.salt), s.preallocated)
 	}
-	return binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
+	return appendChecksum(b)
+}
+
+func appendChecksum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b)) }
+
+func cutChecksum(file []byte) ([]byte, error) {
+	n := len(file) - 8
+	if n < 0 || binary.LittleEndian.Uint64(file[n:]) != xxhash.Sum64(file[:n]) {
+		return nil, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
+	}
+	return file[:n], nil
 }
 
 func decodeManifest(file []byte) (manifest, error) {
 	// The checksum goes first, so that damage never passes for a newer version.
-	n := len(file) - 8
-	if n < 0 || binary.LittleEndian.Uint64(file[n:]) != xxhash.Sum64(file[:n]) {
-		return manifest{}, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
+	b, err := cutChecksum(file)
+	if err != nil {
+		return manifest{}, err
 	}
-	r := codec.NewReader(file[:n])
+	r := codec.NewReader(b)
 	if string(r.Take(len(magic))) != magic {
 		r.Fail("not a log's manifest")
 	}

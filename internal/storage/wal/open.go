@@ -125,7 +125,10 @@ func (l *Log) open(o Options) (Contents, error) {
 	} else if IsDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
 		if o.Salvage != nil {
-			l.wreck = l.newWreck(names, o)
+			var mismatch error
+			if l.wreck, mismatch = l.newWreck(names, o); mismatch != nil {
+				return c, mismatch
+			}
 			if failure := l.wreck.salvage(); isFull(failure) {
 				c.Full = l.fail(l.describe(failure))
 			} else if failure != nil {

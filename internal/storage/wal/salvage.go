@@ -34,23 +34,27 @@ type wreck struct {
 	last      entry.Position // the highest that salvage has found
 }
 
-func (l *Log) newWreck(names []string, o Options) *wreck {
+// newWreck returns a crypt.Mismatch if the log's key is sound, and under another than the given ones.
+func (l *Log) newWreck(names []string, o Options) (_ *wreck, err error) {
 	w := &wreck{fs: l.fs, dir: l.dir, names: names, segmentBytes: l.segmentBytes, manifest: l.manifest, key: l.key, keep: o.Salvage, forgotten: o.Forgotten}
 	if len(w.segments) == 0 {
-		w.key = cmp.Or(l.readSpareKey(), w.key)
+		if w.wrappedKey == nil && w.cluster == 0 {
+			w.wrappedKey = l.readSpareKey()
+		}
 		b, _ := l.fs.ReadFile(l.path(manifestName))
-		w.mendManifest(b[:min(len(b), manifestBytesMax)], l.keys)
+		if w.mendManifest(b[:min(len(b), manifestBytesMax)]); w.wrappedKey != nil || w.cluster != 0 {
+			w.key, err = w.unwrapKey(l.keys)
+		}
 	}
-	return w
+	return w, err
 }
 
 // mendManifest looks for one flipped bit, since the log of an earlier release has no spare key.
-func (w *wreck) mendManifest(b []byte, keys *crypt.Ring) {
+func (w *wreck) mendManifest(b []byte) {
 	for bit := range 8 * len(b) {
 		b[bit/8] ^= 1 << (bit % 8)
 		if m, err := decodeManifest(b); err == nil {
 			w.manifest = m
-			w.key, _ = m.unwrapKey(keys) // without it no batch can be decoded
 			return
 		}
 		b[bit/8] ^= 1 << (bit % 8)

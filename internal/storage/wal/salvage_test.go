@@ -149,3 +149,23 @@ func TestTheLossOfTheManifestCostsAPlainLogNoEntry(t *testing.T) {
 func TestTheLossOfTheManifestCostsAnEncryptedLogNoEntry(t *testing.T) {
 	requireAllKept(t, crypttest.Ring(t, "a"), func(manifest []byte) { clear(manifest) })
 }
+
+func TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest(t *testing.T) {
+	for _, wrong := range []*crypt.Ring{nil, crypttest.Ring(t, "b")} {
+		fs, o, entries := writtenOneByOne(t, crypttest.Ring(t, "a"))
+		fs.WriteFile(dir+"/manifest", nil)
+		var kept int
+		o.Salvage = func(_ uint64, run []*entry.Entry) error {
+			kept += len(run)
+			return nil
+		}
+		mistaken := o
+		mistaken.Keys = wrong
+		if _, _, err := wal.Open(fs, dir, mistaken); !errors.As(err, new(crypt.Mismatch)) {
+			t.Fatalf("got %v", err)
+		}
+		if _, _, err := wal.Open(fs, dir, o); err != nil || kept != len(entries) {
+			t.Errorf("%d of %d entries were kept: %v", kept, len(entries), err)
+		}
+	}
+}

@@ -19,7 +19,6 @@ const (
 	manifestName  = "manifest"
 	emptiedName   = "manifest.emptied"
 	draftName     = "manifest.tmp"
-	spareKeyName  = "key.spare"
 	spareName     = "spare.tmp"
 	segmentSuffix = ".log"
 
@@ -315,7 +314,7 @@ func (l *Log) store(m manifest, name string) error {
 // removeUnusedSegments deletes the numbered files that the manifest does not name. What it
 // fails to delete does no harm, and is tried again after the next commit.
 func (l *Log) removeUnusedSegments() {
-	named := map[string]bool{witnessName(l.witnesses): len(l.segments) > 0}
+	named := map[string]bool{witnessName(l.witnesses): len(l.segments) > 0, spareKeyName: true}
 	for _, s := range l.segments {
 		named[s.name()] = true
 	}

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -17,17 +18,22 @@ func closingName(cluster, id uint64) string {
 	return fmt.Sprintf("%smoved.%016x", objname.Folder(objname.IdentityPrefix, cluster), id)
 }
 
-// readClosing returns "" if there is none.
-func readClosing(ctx context.Context, a *archive.Archive, cluster, id uint64) (to string, err error) {
+// readClosing returns the zero Move if there is none.
+func readClosing(ctx context.Context, a *archive.Archive, cluster, id uint64) (m head.Move, err error) {
 	err = a.Retry(ctx, func() error {
 		data, _, err := a.Bucket().Get(ctx, closingName(cluster, id))
-		to = string(data)
+		_ = json.Unmarshal(data, &m) // one that is damaged shows nothing
 		return err
 	})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return "", nil
+		return m, nil
 	}
-	return to, err
+	return m, err
+}
+
+func putClosing(ctx context.Context, a *archive.Archive, cluster, id uint64, m head.Move) error {
+	data, _ := json.Marshal(m) // which has nothing that could fail
+	return putOver(ctx, a, closingName(cluster, id), data, "")
 }
 
 // CheckOpen returns ErrMoved if a, whose head is h, is an original that has been closed. A copy of one is not.

@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -54,5 +55,27 @@ func TestACopyIsNotAdoptedWithLeftoversUnderARetiredKey(t *testing.T) {
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "retired") {
 			t.Errorf("under the %s key: %v", key, err)
 		}
+	}
+}
+
+func TestAClosedOriginalThatWasWrittenOverIsNotMovedToAThirdStoreUnderTheSameName(t *testing.T) {
+	const thirdURL = "s3://bucket/prod?endpoint=http://third"
+	h := newHome(t)
+	p, earlier := h.withCopies(), &home{T: t, store: h.store.Clone()}
+	Must(adopt(p.open(elsewhereURL), AdoptOptions{From: homeURL}))
+	earlier.copyTo(h.store, "")
+	p[thirdURL] = earlier.copyTo(h.newStore(), "")
+	if _, err := adopt(p.open(thirdURL), AdoptOptions{From: homeURL}); !errors.Is(err, ErrOriginalInUse) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestRestoresFromBothHomesShareALedgerThoughThereWasNoneAtTheMove(t *testing.T) {
+	h := newHome(t)
+	p := h.withCopies()
+	Must(adopt(p.open(besideURL), AdoptOptions{}))
+	first, second := p.drill(h, homeURL, 1), p.drill(h, besideURL, 1)
+	if p.ledger(t, homeURL).Family != p.ledger(t, besideURL).Family || second.Start < first.End {
+		t.Errorf("they got %v and %v, from two ledgers", first, second)
 	}
 }

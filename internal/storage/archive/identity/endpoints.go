@@ -27,7 +27,7 @@ func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node stri
 	switch {
 	case err != nil || s.ID == 0 || s.knows(a):
 		return s.ID, err
-	case s.takesAnyEndpoint():
+	case s.takesAnyEndpoint() || isLedByEarlierRelease(ctx, a, &s.head, before):
 		return Ensure(ctx, a, before.Cluster)
 	}
 	if !s.head.Released {
@@ -59,6 +59,15 @@ func mayBeNeeded(ctx context.Context, a *archive.Archive, h *head.Head, node str
 		return true, nil
 	}
 	return !record.Left || record.Holds.Index > h.Tip.Index || h.Voters.Names(node), err
+}
+
+// isLedByEarlierRelease reports whether a leader that admits nobody has put h since before. That must then do.
+func isLedByEarlierRelease(ctx context.Context, a *archive.Archive, h, before *head.Head) bool {
+	if h.Released || h.Counter <= before.Counter {
+		return false
+	}
+	record, err := a.ReadNode(ctx, h.Cluster, h.Holder.Name)
+	return err == nil && record.Member == h.Holder && !record.Admits
 }
 
 // passedOver reports whether a leader put h so long after before that it would have seen an application, had it been in its own store.

@@ -145,3 +145,15 @@ func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
 		t.Error("it is admitted")
 	}
 }
+
+func TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint(t *testing.T) {
+	for _, leaderAdmits := range []bool{false, true} {
+		h := newHome(t)
+		a := openAt(h.store, aliasURL)
+		amend(a, lead)
+		h.check(a.PutNode(t.Context(), head.Node{Member: Must(a.CurrentHead(t.Context())).Holder, Admits: leaderAdmits, Seen: head.Mark{Cluster: homeCluster}}))
+		if admits(t, a) || admits(t, a, lead) == leaderAdmits {
+			t.Errorf("wrong under a leader that admits others: %t", leaderAdmits)
+		}
+	}
+}

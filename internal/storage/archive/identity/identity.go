@@ -100,12 +100,15 @@ func newIdentity() uint64 { return max(rand.Uint64(), 1) }
 // A storedIdentity has no etag if the object is missing, and no ID if that is missing or damaged.
 type storedIdentity struct {
 	head.Identity
-	etag string
-	head head.Head // as it was just before, or zero if it is missing or damaged
+	etag    string
+	closing head.Move // see closingName
+	head    head.Head // as it was just before, or zero if it is missing or damaged
 }
 
 // move returns where the cluster has gone, or the zero Move.
-func (s *storedIdentity) move() head.Move { return cmp.Or(s.head.Moved, head.Move{To: s.MovedTo}) }
+func (s *storedIdentity) move() head.Move {
+	return cmp.Or(s.head.Moved, s.closing, head.Move{To: s.MovedTo})
+}
 
 // readIdentity returns what is stored, beside ErrCopy if that does not hold here.
 func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (storedIdentity, error) {
@@ -118,7 +121,8 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 		s, err = explainNoIdentity(ctx, a, cluster, hadOne)
 	}
 	if err == nil && s.ID != 0 && s.MovedTo == "" {
-		s.MovedTo, err = readClosing(ctx, a, cluster, s.ID)
+		s.closing, err = readClosing(ctx, a, cluster, s.ID)
+		s.MovedTo = s.closing.To
 	}
 	if s.head = h; s.move().To != "" && (err == nil || errors.Is(err, ErrCopy)) {
 		return s, fmt.Errorf("%w to %s", ErrMoved, s.move().To)

@@ -93,12 +93,12 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	if err := putHead(ctx, o.Archive, &closed, o.head.ETag); err != nil {
 		return "", err
 	}
-	if err := revisions.Move(ctx, o.Archive, c.Archive); err != nil {
+	if err := revisions.Move(ctx, o.Archive, c.Archive, closed.Tip.Revision); err != nil {
 		return "", err
 	}
 	record := o.identity.Identity
 	record.ID, record.MovedTo = cmp.Or(record.ID, newIdentity()), move.To
-	if err := putOver(ctx, o.Archive, closingName(closed.Cluster, record.ID), []byte(move.To), ""); err != nil {
+	if err := putClosing(ctx, o.Archive, closed.Cluster, record.ID, move); err != nil {
 		return "", err
 	}
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)

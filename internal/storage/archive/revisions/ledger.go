@@ -147,12 +147,14 @@ func claimAtHome(ctx context.Context, a *archive.Archive, url string, l *head.Le
 }
 
 // Move takes a cluster's ledger to its new home. If it is the family's, the old one sends the restores on, or both would give out the same blocks.
-func Move(ctx context.Context, from, to *archive.Archive) error {
+// A cluster that has reached revision and has none gets one, or each would begin its own.
+func Move(ctx context.Context, from, to *archive.Archive, revision int64) error {
 	var old head.Ledger
 	there := to.Options().URL
 	err := updateLedger(ctx, from, from.Bucket(), func(l *head.Ledger) error {
 		if l.Family == 0 {
-			return errHomeGone
+			l.Family = newFamily()
+			ownBlock(l, revision)
 		}
 		if l.IsHome() {
 			l.MovedTo = there
@@ -160,9 +162,7 @@ func Move(ctx context.Context, from, to *archive.Archive) error {
 		old = *l
 		return nil
 	})
-	if errors.Is(err, errHomeGone) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return updateLedger(ctx, to, to.Bucket(), func(l *head.Ledger) error {
