@@ -20,7 +20,6 @@ import (
 
 // moveSurvivor leaves one node with the key "tail", running at a new address that the bucket does not let it publish.
 func (s *scene) moveSurvivor() (moved *cluster.Node) {
-	(&lossScene{scene: s}).awaitThreeVoters() // of two, one would need no recovery
 	s.put(s.survivor, "tail", "")
 	s.requireKeys(s.survivor, "flushed", "tail")
 	s.other.Pause() // lest it take over
