@@ -720,7 +720,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N16](bug-known-N16-a-quorum-that-was-given-up.md) A quorum that `cairn recover` has given up went on answering reads
 - [known-N25](bug-known-N25-a-leader-dies-as-an-outage-begins.md) No heir replaces a leader that dies as an outage begins
 - [known-N26](bug-known-N26-the-line-stays-shut.md) The line of succession stayed shut if a voter died as an outage began
-- [known-N29](bug-known-N29-a-flood-over-slow-links.md) Under a flood over slow links, a leader drops its voters
+- [known-N29](bug-known-N29-a-flood-over-slow-links.md) Under a flood over slow links, a leader dropped its voters
 - [known-N36](bug-known-N36-memory-in-a-long-restore.md) A follower in a long restore passed its bound on memory
 - [known-N37](bug-known-N37-a-backlog-does-not-drain.md) A backlog was still on the disks a minute after the faults had ended
 - [known-N38](bug-known-N38-a-slow-restore-begins-again.md) A node was not ready a minute after the bucket had returned
@@ -785,3 +785,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [edges-2](bug-edges-2-a-first-page-is-evicted.md) Twenty other reads with a limit took a list's view
 - [edges-4](bug-edges-4-a-balancer-repeats-a-sole-copy.md) Behind a balancer that retries, a compare failed, and the write was then applied (open in part)
 - [ledger-7](bug-ledger-7-a-call-that-requires-a-leader-waits.md) A call that requires a leader waited up to 20 s without one
+- [copies-1 to copies-9](bug-copies-holes-in-the-fixes-of-copies-and-keys.md) Holes in the fixes of copies and keys
+- [quorum-1](bug-quorum-1-ready-before-it-votes.md) A restarted node was ready before it voted
