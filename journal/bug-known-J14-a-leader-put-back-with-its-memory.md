@@ -19,4 +19,6 @@ If they had lost it meanwhile, it closed the epoch by itself, with its own log.
   `TestALeaderThatIsPutBackWithItsMemoryAndCutOffConfirmsNothing` is marked.
 - A follower is put back, and the leader dies. In the other run that follower was paused, and the write was never confirmed. `TestAWriteSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory` is marked, in place of a test that expected the loss. `TestFollowersTakeOverThoughOneStoodStillAsTheLeaderDied` is the other run.
 
+**A second reader** tried to tell each pair of runs apart, and refuted neither.
+
 **Tests.** The stories of amnesia_test.go in test/sim, six planted mistakes, and a model in test/model/putback. The seeds are in [N13](bug-known-N13-a-rollback-with-the-records.md).

@@ -11,12 +11,43 @@ An interrupted recovery leaves no entry of its own, and an undone one only its j
 
 **What failed.** The first form looked only if no quorum had been heard lately. But a leader that wakes hears what has waited in its sockets, and the story failed at its tenth seed. That is a planted mistake.
 
-**Cost.** One or two short listings beside each such read. A takeover makes none, and nor does a write that a quorum or a lease covers.
+**Cost.** One or two short listings beside each such read. A write that a quorum or a lease covers makes none.
 
 **Seeds.** With this, N10 and J14, the 50,000 fresh seeds from 48,100,001 passed, and so did the share of each other kind of seed, 2,500 of them with a head put back.
 
-**Still open.** The successor's chunks are put back too, or it had flushed none, or the node that was away must take over. In the first two the bucket is as if the others had died as the leader went away, and then it must go on.
-For a takeover, and for a start with no disk left, a trace may survive, and no look for it was built: it would add a request to every takeover, or need a rule for an operator who has put a whole prefix back on purpose.
-`TestALeaderThatWasAwayHaltsThoughEveryTraceOfItsSuccessorIsGone` is marked.
+## The takeover, and the start
 
-**Tests.** `TestALeaderThatWasAwayHaltsAtItsSuccessorsChunksThoughNoRecordTellsOfThem` in test/sim, two planted mistakes, and a model in test/model/putback.
+This page once left those open, since a look would add a request to every takeover. **A second reader** found that this shows a cost, and not that it cannot be done.
+With real processes a standby that was paused, and one that started, each took over past a successor's chunks and lost its writes.
+
+**Fix** (`protocol/traces.go`). Whoever reads the records looks too, and so do a node that starts and every tool that checks the head. A winner looks once more after its bid has landed.
+A node that was away also lists the indexes, since its own leader may have gone on for hours. An operator who has put a prefix back on purpose, and left the later objects, runs `cairn recover`, as for an index before.
+Both runs now halt, and a recovery keeps every write.
+
+**What failed.**
+
+- The winner's look was first a part of its read of the records. At three reads a second the two never succeeded together. It is now a step of its own, and the records go first.
+- It listed only the chunk after the tip, and passed every story. Real processes still lost the writes: without voters, a successor's first chunk is inside its head. It now lists a thousand entries there.
+- That wider look took other chunks for a trace: a backup's beyond a gap, and an abandoned branch's. An independent test found the second (quorum-3). A backup's made-up head gets no look, and a chunk that does not follow the tip counts only if its stamp is later.
+  So a successor whose clock is far behind can be missed.
+
+**Older faults that the new dice showed.** Each story below failed for a few seeds in a hundred.
+
+- The records and the looks were hedged as one, so the slowest of three decided each copy. Each is now hedged by itself. At 5 s a request, a lone leader's median gap fell from 50 to 31 s.
+- Of two voters, one that was cut off could depose a live leader on a slow bucket. Its wait now grows with the time that its own last put took.
+- An upload that hung was reported after 6 s, where a story allows 5. It now is once its second copy is overdue.
+- A drain that filled the link made the head late. That counted as an outage, and the backlog tripled. It no longer does while the uploads are on time.
+- One story offered no write for 110 ms and blamed the heir, and now offers more. One left a link slow while it tidied up.
+- One story killed a node before the first settings were in force, and now waits for them. Another needs a rollback that nobody notices, and now deletes the later indexes too.
+
+**Cost.** One listing beside a takeover's second trip, and two as a node starts. At three reads a second, the simulation's median failover went from 0.23 to about 0.53 s.
+
+**Still open.** Two kinds of run look like one in which the node must go on.
+
+- The later chunks are put back too, or none had been flushed. In the other run the others died as the node went away. `TestALeaderThatWasAwayHaltsThoughEveryTraceOfItsSuccessorIsGone` is marked.
+- Only the head's own leader has flushed since, and made no index, so under 16 chunks. In the other run it uploaded them, and its put of the head never landed.
+  A takeover could take such chunks for one more log. That was not built: it would keep those writes, and still lose the unflushed ones in silence.
+
+Nor is a trace found once the retention has deleted the objects that follow the older head.
+
+**Tests.** The stories of traces_test.go in test/sim, their planted mistakes, and two models in test/model/putback.

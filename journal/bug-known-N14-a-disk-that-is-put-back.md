@@ -7,6 +7,8 @@
 **The two runs.** In one the machines lose power as the snapshot is taken. In the other they go on, confirm writes that reach no bucket, and lose power later. The disks that answer and the bucket are the same in both.
 To go on in the first is what these settings are for. Where the bucket has heard of a later write, the only voter does refuse.
 
+**A second reader** tried to tell the two runs apart, and did not refute this.
+
 **Weighed, and not built.** A single node could jump to a random revision after each unclean reboot. That saves no write, but a watcher would list again and not miss the loss. It would also compact all history at every power cut.
 
 **Tests.** `TestTheOnlyVoterLosesNothingIfItsVolumeIsPutBackToASnapshot` and `TestATrustedDiskThatIsPutBackLosesNothing` in test/sim are marked.

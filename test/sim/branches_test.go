@@ -131,7 +131,6 @@ func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch(t 
 
 // As above, but the first branch has gone on to a further epoch by the time that the learner reads the head.
 func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneSeesOnlyALaterEpoch(t *testing.T) {
-	known.Bug(t, "R1", "not so: the learner goes on too")
 	tellOfAnUnheardEpoch(t, func(w *world, learner *node) {
 		learner.weather.refusesReads = true
 		w.runFor(w.config.Lease)

@@ -70,6 +70,7 @@ type weather struct {
 	outages      int // the faults that stop them all
 	refusesPuts  bool
 	refusesReads bool
+	refusesLists bool
 	slowWrites   time.Duration
 	slowReplies  time.Duration
 	flaky        float64 // the chance that one fails, lands late or loses its reply
@@ -198,6 +199,9 @@ func (r remote) GetRange(ctx context.Context, name string, offset, length int64)
 }
 
 func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	if r.p.node.weather.refusesLists {
+		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, r.p.w.bucketLatency))
+	}
 	return request(r, ctx, false, func() ([]bucket.Object, error) { return r.p.w.objects.List(context.Background(), prefix) })
 }
 

@@ -129,8 +129,21 @@ func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 	})
 }
 
-func (p *process) TraceSuccessor(h head.Head, done func(head.Mark, error)) {
-	ask(p, done, func() (head.Mark, error) { return p.archive.TraceSuccessor(p.ctx, &h) })
+func (p *process) TraceSuccessor(h head.Head, wide bool, done func(entry.Position, error)) {
+	ask(p, done, func() (entry.Position, error) {
+		if wide {
+			p.w.running.parallel = 2
+		}
+		return p.archive.TraceSuccessor(p.ctx, &h, wide)
+	})
+}
+
+func (p *process) HasHistory(h head.Head, all []entry.Position, done func(bool, error)) {
+	ask(p, done, func() (bool, error) { return p.archive.HasHistory(p.ctx, &h, all) })
+}
+
+func (p *process) TraceFlush(h head.Head, done func(entry.Position, error)) {
+	ask(p, done, func() (entry.Position, error) { return p.archive.TraceFlush(p.ctx, &h) })
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

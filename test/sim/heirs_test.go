@@ -66,7 +66,7 @@ func TestAnHeirServesAtOnceWhateverTheBucketDoes(t *testing.T) {
 					tellOfHeirs(t, linePlan(), setting, func(w *world) {
 						heal := weather(w, nil)
 						w.runFor(5 * second)
-						w.requestGap = 5 * ms
+						w.requestGap = 2 * ms // so that no gap is for want of a write
 						w.runFor(200 * ms)
 						w.longestGap = 0
 						restart := d.fault(w, w.holder())

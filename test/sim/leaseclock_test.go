@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // Its leader lease still runs, and the followers cannot take over.
 func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage(t *testing.T) {
@@ -13,6 +16,35 @@ func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage(t *testing.T) {
 		w.runFor(second)
 		w.keepRenewing(follower, l, second)
 		heal()
+		w.awaitEnd(l)
+		w.idle = false
+	})
+}
+
+// The voters keep answering, but ever later, so the leader is not cut off.
+func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		first := w.quietKeyLease(20 * second)
+		l, leader := w.quietKeyLease(6*second), w.holder()
+		heal := bucketOutage(w, nil)
+		delay := func(d time.Duration) {
+			for _, n := range w.others(leader) {
+				w.path(leader, n).delay = d
+			}
+		}
+		for d := 50 * ms; d <= 4*second; d += 50 * ms {
+			delay(d)
+			w.runFor(50 * ms)
+		}
+		leader.process.renewKeyLease(first, ages) // the holder's other renewal waits behind it
+		w.runFor(3 * second)
+		delay(0)
+		heal()
+		for range 10 { // until the links have drained
+			leader.process.renewKeyLease(l, ages)
+			w.runFor(second)
+		}
+		w.expect(l.alive, "the key lease has lasted")
 		w.awaitEnd(l)
 		w.idle = false
 	})

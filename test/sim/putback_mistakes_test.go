@@ -2,15 +2,34 @@ package sim
 
 // These mistakes let a head or a machine that was put back go unnoticed.
 func init() {
+	const traces = "replication/protocol/traces.go"
 	mistakes = append(mistakes,
 		mistake{name: "a quorum that was heard a moment ago does for the records", story: "TestALeaderGoesByNoHeadThatWasAwayForAMoment", edits: []edit{
 			{"replication/protocol/announce.go", announceReadsRecords, `map[bool]func(bool, string, func(bool, error)){
 				false: l.learnNodes, true: func(_ bool, _ string, done func(bool, error)) { done(true, nil) },
 			}[l.serving() && l.quorumBacks()](!a.checked, "", func(final bool, err error) {`}}},
 		mistake{name: "a leader that was away reads only the records", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
-			{"replication/protocol/directory.go", "m.noteSeen(k)", ""}}},
+			{traces, "m.trace(copies, answered)", "answered(nil)"}}},
 		mistake{name: "a leader that has just heard its voters looks for no successor", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
-			{"replication/protocol/directory.go", "len(l.head.Voters) == 0 && l.unrivalled()", "l.backed()"}}},
+			{traces, "len(h.Voters) == 0 && l.unrivalled()", "l.backed()"}}},
+		mistake{name: "a candidate looks only once it has won", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{
+			{traces, "m.trace(copies, func(error) { answered(nil) })", "answered(nil)"}}},
+		mistake{name: "a node that starts looks for no successor", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{
+			{"storage/archive/loss.go", "c.Last.Index != 0", "false"}}},
+		mistake{name: "a winner that was cut off looks at no index", story: "TestVotersThatWereCutOffDoNotTakeOverPast", edits: []edit{
+			{traces, "if away {", "if away && m.leader == nil {"}}},
+		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{
+			{"storage/archive/successor.go", "if wide {", "if false {"}}},
+		mistake{name: "an entry of a winner's own epoch is no trace", story: "TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecords", edits: []edit{
+			{traces, "made.Epoch == m.unopenedEpoch()", "false"}}},
+		mistake{name: "a winner looks only for later epochs than its own", story: "TestVotersThatWereCutOffDoNotServeInAnEpoch", edits: []edit{
+			{traces, "h.Epoch-1", "h.Epoch"}}},
+		mistake{name: "a second winner keeps what it has found to itself", story: "TestNobodyTakesOverFromASecondWinner", edits: []edit{
+			{"replication/protocol/ownrecord.go", "record.Seen = m.rival", ""}}},
+		mistake{name: "a halt ends for any later leader that has served", story: "TestAFirstWinnerStaysHalted", edits: []edit{
+			{"replication/protocol/halt.go", "false; whole {", "false; true {"}}},
+		mistake{name: "a halt ends for no later epoch", story: "ThoughOneSeesOnlyALaterEpoch", edits: []edit{
+			{"replication/protocol/halt.go", "false; whole {", "false; false {"}}},
 		mistake{name: "a follower replaces entries of its leader's own epoch", story: "TestALeaderThatIsPutBackWithItsMemoryGivesWay", edits: []edit{
 			{"replication/protocol/follow.go", " || m.contradicts(a)", ""}}},
 		mistake{name: "an acknowledgement may go beyond the leader's log", story: "TestALeaderThatIsPutBackWithItsMemoryGivesWay", edits: []edit{

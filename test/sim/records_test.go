@@ -17,7 +17,7 @@ var recordMistakes = []mistake{
 	{name: "a record that was refused is read again at once", story: "TestAThrottledWinnerGetsTheRecord", edits: []edit{
 		{"storage/archive/roster/records.go", " || a.config.Sleep(ctx, recordPause) != nil", ""}}},
 	{name: "a winner without a notice waits for its first listing", story: "TestAWinnerWithoutANotice", edits: []edit{
-		{"replication/protocol/announce.go", "l.noticed == l.epoch || w.checked", "true"}}},
+		{"replication/protocol/announce.go", "l.noticed == l.epoch || w.announcement.checked", "true"}}},
 	{name: "a leader whose voters are silent puts before it reads", story: "TestALeaderThatWasJustCutOffBeginsNoPut", edits: []edit{
 		{"replication/protocol/witness.go", " || m.leader != nil && m.leader.unheard()", ""}}},
 	{name: "a leader gives way though its own record lands", story: "TestReadsGoOnWhileOnlyTheRecordsCanBePut", edits: []edit{

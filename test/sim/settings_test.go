@@ -108,6 +108,7 @@ func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testin
 	p.tick, p.requestGap = 45*ms, 5*second
 	tell(t, p, func(w *world) {
 		flags := &head.Settings{Replicas: 3, Periods: oddFlags.Periods}
+		w.until("the usual settings are in force", func() bool { return w.head.Settings() == w.settings() })
 		w.nodes[2].kill()
 		w.roll(flags, w.nodes[:2]...)
 		w.expectUsualSettings(9 * time.Minute)

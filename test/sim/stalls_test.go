@@ -42,6 +42,9 @@ func TestWritesGoOnThoughAChangeOfReplicasIsDueWhileABacklogDrains(t *testing.T)
 		heal()
 		w.until("the change is made", func() bool { return w.head.Replicas != w.config.Replicas })
 		w.expectGap(second, 3*second)
+		for _, n := range w.nodes {
+			n.limitBucketLink(0) // for the restores that put the settings back
+		}
 		w.roll(nil, w.nodes...)
 	})
 }

@@ -206,6 +206,7 @@ func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t 
 		old.kill()
 		w.finely("its bid has landed", func() bool { return w.holder() == late })
 		w.replaceHead(last)
+		w.eraseIndexesBeyond(last.Tip) // or the second winner would halt before it confirmed anything
 		w.forked = true
 		w.finely("the other has won", func() bool { return other.process.replica.Route().Leader == other.name })
 		w.runFor(3 * second) // by when it has heard of its win

@@ -74,9 +74,11 @@ func (l *leader) announcing() bool {
 // It appends nothing until the win is announced. So though an epoch may have two winners, its entries have one author,
 // and a log that ends in an epoch holds all that was confirmed before it. Every ranking of logs relies on both.
 type win struct {
-	announcement
-	counter uint64
-	listed  bool
+	announcement announcement
+	announced    bool // that has passed, and so has the look for a rival's chunks
+	look         look
+	counter      uint64
+	listed       bool
 	// afterNotice says that the records were read after its notice had landed, and had no other.
 	afterNotice bool
 	listAt      MonoTime // not before
@@ -88,20 +90,21 @@ func (l *leader) announceWin() {
 	if l.unclaimed() {
 		return
 	}
-	if !w.listed && !w.announced {
-		if l.now >= w.listAt && !l.noticeOnItsWay() {
-			l.listForWin()
-		}
-		// Without a notice that read cannot announce the win, so the first that can does not wait for it.
-		if l.noticed == l.epoch || w.checked {
-			return
-		}
+	if !w.listed && !w.announcement.announced && l.now >= w.listAt && !l.noticeOnItsWay() {
+		l.listForWin()
 	}
-	if !w.announced && l.announcedByNotice() {
-		w.announced, l.sole = true, l.epoch
+	alone := l.traceWin()
+	// Without a notice that read cannot announce the win, so the first that can does not wait for it.
+	if !w.listed && !w.announcement.announced && (l.noticed == l.epoch || w.announcement.checked) {
+		return
 	}
-	if l.announce(&w.announcement, w.counter) && !l.opened() {
-		l.Propose(entry.Body{})
+	if !w.announcement.announced && l.announcedByNotice() {
+		w.announcement.announced, l.sole = true, l.epoch
+	}
+	if l.announce(&w.announcement, w.counter) && alone {
+		if w.announced = true; !l.opened() {
+			l.Propose(entry.Body{})
+		}
 	}
 }
 

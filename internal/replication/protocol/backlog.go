@@ -41,6 +41,7 @@ func (l *leader) planSpill() {
 	b := &l.backlog
 	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
 	outage := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
+	outage = outage && !l.drainFillsLink()
 	grown := l.spill.size - b.spilled
 	switch {
 	case l.spill.size == 0, outage && !l.leased():
@@ -58,6 +59,14 @@ func (l *leader) planSpill() {
 	if (outage || draining) && !b.disksFull && l.unspilledSize(l.shown) >= l.spillChunkBytes() {
 		l.spill.through = l.spillChunkEnd(l.shown)
 	}
+}
+
+// drainFillsLink reports whether the head is late only because it shares the link with a drain whose uploads are on time.
+// If that counted as an outage, writes that outrun the link would be excused, and the backlog would grow without end.
+func (l *leader) drainFillsLink() bool {
+	first := slices.IndexFunc(l.uploads, func(u *upload) bool { return u.chunk == nil })
+	return len(l.spill.chunks) > 0 && l.headTook > l.head.Lease*2/5 &&
+		first >= 0 && l.now < l.uploads[first].started+l.lateAfter(l.uploadTook)
 }
 
 // bucketLate reports whether the bucket fails, or takes far longer than it did. It is quicker to

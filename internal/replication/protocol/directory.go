@@ -19,6 +19,7 @@ type directory struct {
 	ownRecord
 
 	othersSaw head.Marks // of the heads in other processes' records, or behind their chunks, that this node's own does not account for
+	rival     head.Mark  // of another winner of an epoch that this process has won: see noteMade
 
 	recordedNames int // the most nodes that one reading of the records has shown, stopped or not
 
@@ -124,7 +125,7 @@ func (m *Machine) readNodes(spacing time.Duration) {
 // is final if nobody whom it does not show can serve without seeing what this node had told.
 func (m *Machine) learnNodes(awaited bool, except string, done func(final bool, err error)) {
 	announced, told, noticesOver := m.recorded != 0, m.told, m.now >= m.noticesEnd()
-	read(m, awaited, func(done func([]head.Node, error)) { m.readEvidence(except, done) }, func(nodes []head.Node, err error) {
+	read(m, false, func(done func([]head.Node, error)) { m.readEvidence(m.copies(awaited), except, done) }, func(nodes []head.Node, err error) {
 		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
@@ -145,41 +146,6 @@ func (m *Machine) learnNodes(awaited bool, except string, done func(final bool, 
 		}
 		done(final, err)
 	})
-}
-
-// readEvidence is one attempt to read the records. They may have been put back with the head. So a leader
-// that has served also looks for a successor's chunks, unless its lease rules one out. A takeover does not.
-// Its voters' last words do not: those may have waited out a pause in a socket.
-func (m *Machine) readEvidence(except string, done func([]head.Node, error)) {
-	if l := m.leader; l == nil || !l.win.announced || len(l.head.Voters) == 0 && l.unrivalled() {
-		m.env.ReadNodes(except, done)
-		return
-	}
-	// A successor went on from the head that is known, or from the one whose put is in doubt.
-	heads := []head.Head{m.head.Head}
-	if m.put != nil && m.put.head.Tip != m.head.Tip {
-		heads = append(heads, m.put.head)
-	}
-	var (
-		nodes   []head.Node
-		failure error
-		awaited = 1 + len(heads)
-	)
-	answered := func(err error) {
-		if failure, awaited = cmp.Or(failure, err), awaited-1; awaited == 0 {
-			done(nodes, failure)
-		}
-	}
-	m.env.ReadNodes(except, func(found []head.Node, err error) {
-		nodes = found
-		answered(err)
-	})
-	for _, h := range heads {
-		m.env.TraceSuccessor(h, func(k head.Mark, err error) {
-			m.noteSeen(k)
-			answered(err)
-		})
-	}
 }
 
 func (m *Machine) noteSeen(k head.Mark) { m.othersSaw = m.othersSaw.With(k).Beyond(&m.head.Head) }

@@ -20,17 +20,20 @@ func hedge[T any](copies int, request func(func(T, error)), done func(T, error))
 
 // read makes a read of the bucket, which is hedged if clients wait for it and the last one succeeded.
 func read[T any](m *Machine, awaited bool, request func(func(T, error)), done func(T, error)) {
-	copies := 1
-	if awaited && m.readFailures == 0 {
-		copies = m.Hedge
-	}
-	hedge(copies, request, func(answer T, err error) {
+	hedge(m.copies(awaited), request, func(answer T, err error) {
 		m.readFailures++
 		if err == nil {
 			m.readFailures = 0
 		}
 		done(answer, err)
 	})
+}
+
+func (m *Machine) copies(awaited bool) int {
+	if awaited && m.readFailures == 0 {
+		return m.Hedge
+	}
+	return 1
 }
 
 // headAwaited reports whether clients are waiting, or soon will be, for what a read of the head would show.

@@ -189,6 +189,8 @@ func (m *Machine) votersLost() (count int) {
 // else to put some other head, where one seal is enough: see voterTimeout and wantedVoters.
 func (m *Machine) timeToDropVoter() MonoTime {
 	puts := m.BucketTimeout * 2 / 3 // of a chunk and then the head; with the defaults, 2 s
+	// A read of the records and of the head may come first. The last put of this node's record was the fastest of several copies.
+	puts = max(puts, min(8*(m.landedAt-m.landedSent), 2*m.BucketTimeout))
 	if len(m.head.Voters) == 2 {
 		return 2*m.commonSilence + puts
 	}

@@ -23,7 +23,7 @@ const noticeWindow = 500 * time.Millisecond
 // giveNotice is called as a bid is made. A holder that this process has never heard
 // may be of a version that takes no notice, so its successor makes both trips.
 func (m *Machine) giveNotice() {
-	m.bidOver = m.head.Mark()
+	m.bidOver, m.bidLate = m.head.Mark(), m.mayHaveMissedFlushes()
 	p := m.find(m.head.Holder.Name)
 	holderHeard := m.head.Holder == m.Self || p != nil && (p.process == m.head.Holder || p.earlier == m.head.Holder) && p.heard != 0
 	if m.record.Bids == m.bidEpoch() && slices.Equal(m.bidVoters, m.head.Voters) {

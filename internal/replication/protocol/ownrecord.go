@@ -32,6 +32,7 @@ type ownRecord struct {
 	noticeAt     MonoTime // when it was to be given
 	biddingAt    MonoTime // when a bid was last in doubt
 	bidOver      head.Mark
+	bidLate      bool // see mayHaveMissedFlushes
 	bidVoters    head.Voters
 	noticeSerial uint64      // of the first record that gives notice of a bid with those voters
 	noticeDue    MonoTime    // while a put that gives notice is under way, when to stop waiting for it
@@ -75,6 +76,9 @@ func (m *Machine) putRecord() {
 	}
 	if p := m.put; p != nil && p.landing != nil && p.landing.telling {
 		record.Seen = p.landing.Mark()
+	}
+	if m.rival.Check(&m.head.Head) != nil {
+		record.Seen = m.rival
 	}
 	if record.Bids != 0 {
 		m.noticeDue = m.now + noticeWindow

@@ -43,10 +43,20 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	if err != nil {
 		return head.Version{}, err
 	}
+	stored := e.Marks()
+	if v.Counter > 1 { // a backup makes up a first head for each of its stretches, beside the later ones' chunks
+		c, err := a.successorsChunk(ctx, &v.Head, true)
+		if err != nil {
+			return head.Version{}, err
+		}
+		if c.Last.Index != 0 { // no head may ever have named it, so the mark has no index
+			stored = append(stored, StoredMark{head.Mark{Cluster: v.Cluster, Epoch: c.Last.Epoch, Tip: entry.Position{Revision: c.Last.Revision}}, objname.Chunk(c)})
+		}
+	}
 	if v, err = a.CurrentHead(ctx); err != nil {
 		return v, err
 	}
-	for _, k := range e.Marks() {
+	for _, k := range stored {
 		if err := k.Check(&v.Head); err != nil {
 			return v, fmt.Errorf("%w, according to %s", err, k.Object)
 		}
@@ -116,6 +126,19 @@ func (a *Archive) CheckLineage(ctx context.Context, h *head.Head, marks ...head.
 		}
 	}
 	return nil
+}
+
+// HasHistory reports whether h's history is shown to have each position that has an index.
+func (a *Archive) HasHistory(ctx context.Context, h *head.Head, all []entry.Position) (bool, error) {
+	for _, p := range all {
+		if p.Index == 0 {
+			continue
+		}
+		if kinship, err := a.Kinship(ctx, h.Manifest, p); err != nil || kinship != OnHistory {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // Evidence is what takes few requests to read, however long the history is.
@@ -246,26 +269,13 @@ func onlyBootstrapObjects(objects []DataObject) bool {
 	})
 }
 
-// checkIndexesEnd returns a head.Loss if an index goes on from tip. A leader's index
-// lists only chunks that a head has named, so this needs no node to remember anything.
+// checkIndexesEnd returns a head.Loss if an index goes on from tip. This needs no node to remember anything.
 func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, tip entry.Position) error {
-	for _, o := range indexes {
-		l, ours := objname.Parse(o.Name)
-		if !ours || l.First > tip.Index+1 || l.Last <= tip.Index {
-			continue
-		}
-		t, err := a.readIndexTable(ctx, o.Name)
-		switch {
-		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
-		case err != nil:
-			return err
-		case l.Writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
-		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
-			return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d",
-				head.RolledBack, tip.Revision, o.Name, t.chunks[len(t.chunks)-1].Last.Revision)
-		}
+	name, last, err := a.findIndexAfter(ctx, indexes, tip)
+	if name == "" {
+		return err
 	}
-	return nil
+	return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d", head.RolledBack, tip.Revision, name, last.Revision)
 }
 
 func (a *Archive) readIndexTable(ctx context.Context, name string) (*table, error) {

@@ -2,45 +2,105 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// TraceSuccessor makes one attempt to find, in the chunks, that a later epoch than h spans has gone on from h's tip and made
-// entries. It returns a mark that the head must pass if it is read afterwards, or the zero Mark. As a rule it takes one short listing.
-func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head) (head.Mark, error) {
-	ctx, folder := withoutRetries(ctx), objname.Folder(objname.ChunksPrefix, h.Cluster)
-	next, err := a.findLaterChunk(ctx, h, fmt.Sprintf("%s%016d-", folder, h.Tip.Index+1), func(c head.Chunk) bool { return c.After == h.Tip })
-	if err != nil || next == nil {
-		return head.Mark{}, err
-	}
-	// That chunk may hold only what was inherited. So do those of a recovery that was interrupted, and one that was undone adds only its jump.
-	made, err := a.findLaterChunk(ctx, h, folder, func(c head.Chunk) bool {
-		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, c.After.Revision)
-	})
-	if err != nil || made == nil {
-		return head.Mark{}, err
-	}
-	// No head may ever have named it, so the mark has no index.
-	return head.Mark{Cluster: h.Cluster, Epoch: made.Last.Epoch, Tip: entry.Position{Revision: made.Last.Revision}}, nil
+// This file finds, in the data objects, that a head has had successors. An object that cannot be opened shows nothing.
+
+// TraceSuccessor makes one attempt to find that a later epoch than h spans has gone on from h's tip and made
+// entries. It returns one of those, or the zero Position. As a rule it takes one short listing, of the chunk after the tip.
+//
+// That chunk may have been inside a head, or of h's own leader. So a wide look takes two listings, of the next thousand entries at least.
+func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head, wide bool) (entry.Position, error) {
+	c, err := a.successorsChunk(withoutRetries(ctx), h, wide)
+	return c.Last, err
 }
 
-// findLaterChunk returns the first sound chunk with that prefix which a later epoch than h's wrote and which is wanted, or nil.
-func (a *Archive) findLaterChunk(ctx context.Context, h *head.Head, prefix string, wanted func(head.Chunk) bool) (*head.Chunk, error) {
-	listed, err := a.List(ctx, prefix)
-	if err != nil {
-		return nil, err
+// successorsChunk returns the chunk that ends in that entry, or the zero Chunk.
+func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, wide bool) (head.Chunk, error) {
+	// A chunk may hold only what was inherited. So do those of a recovery that was interrupted, and one that was undone adds only its jump.
+	// One that is older than the tip, and does not follow it, is left over from a branch that was abandoned before.
+	tipWall := h.Index.Wall
+	if n := len(h.Chunks); n > 0 {
+		tipWall = h.Chunks[n-1].Wall
 	}
-	for _, o := range listed {
-		if l, ours := objname.Parse(o.Name); !ours || l.Writer <= h.LastEpoch() {
+	madeSince := func(c head.Chunk, at entry.Position) bool {
+		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, at.Revision) && (c.After == h.Tip || c.Wall >= tipWall)
+	}
+	folder, first := objname.Folder(objname.ChunksPrefix, h.Cluster), h.Tip.Index+1
+	prefixes := []string{fmt.Sprintf("%s%016d-", folder, first)}
+	if wide {
+		prefixes = []string{fmt.Sprintf("%s%013d", folder, first/1000), fmt.Sprintf("%s%013d", folder, first/1000+1)}
+	}
+	next, err := a.findLaterChunk(ctx, h, prefixes, func(c head.Chunk) bool { return c.After == h.Tip || madeSince(c, h.Tip) })
+	if err != nil || next.Last.Index == 0 || madeSince(next, h.Tip) {
+		return next, err
+	}
+	return a.findLaterChunk(ctx, h, []string{folder}, func(c head.Chunk) bool { return madeSince(c, c.After) })
+}
+
+// findLaterChunk returns the first sound chunk beyond h's tip which a later epoch wrote and which is wanted, or the zero Chunk.
+func (a *Archive) findLaterChunk(ctx context.Context, h *head.Head, prefixes []string, wanted func(head.Chunk) bool) (head.Chunk, error) {
+	lists, err := collect(ctx, a, prefixes, a.List)
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	for _, o := range slices.Concat(lists...) {
+		if l, ours := objname.Parse(o.Name); !ours || l.Writer <= h.LastEpoch() || l.First <= h.Tip.Index {
 			continue
 		}
-		if c, err := a.identifyChunk(ctx, o); err != nil || c.Last.Index != 0 && wanted(c) {
-			return &c, err
+		switch c, err := a.identifyChunk(ctx, o); {
+		case errors.As(err, new(crypt.Mismatch)):
+		case err != nil:
+			return head.Chunk{}, err
+		case c.Last.Index != 0 && wanted(c):
+			return c, nil
 		}
 	}
-	return nil, nil
+	return head.Chunk{}, nil
+}
+
+// TraceFlush makes one attempt to find that a later head than h has named more entries, in whichever
+// epoch. It returns that head's tip or an earlier one, or the zero Position. It lists all the indexes.
+func (a *Archive) TraceFlush(ctx context.Context, h *head.Head) (entry.Position, error) {
+	ctx = withoutRetries(ctx)
+	indexes, err := a.List(ctx, objname.Folder(objname.IndexesPrefix, h.Cluster))
+	if err != nil {
+		return entry.Position{}, err
+	}
+	_, last, err := a.findIndexAfter(ctx, indexes, h.Tip)
+	if errors.As(err, new(crypt.Mismatch)) {
+		err = nil
+	}
+	return last, err
+}
+
+// findIndexAfter returns the name and the end of an index that goes on from tip, or no name.
+// A leader's index lists only chunks that a head has named.
+func (a *Archive) findIndexAfter(ctx context.Context, indexes []bucket.Object, tip entry.Position) (string, entry.Position, error) {
+	for _, o := range indexes {
+		l, ours := objname.Parse(o.Name)
+		if !ours || l.First > tip.Index+1 || l.Last <= tip.Index {
+			continue
+		}
+		t, err := a.readIndexTable(ctx, o.Name)
+		switch {
+		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
+		case err != nil:
+			return "", entry.Position{}, err
+		case l.Writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
+		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
+			return o.Name, t.chunks[len(t.chunks)-1].Last, nil
+		}
+	}
+	return "", entry.Position{}, nil
 }

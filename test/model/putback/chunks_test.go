@@ -2,7 +2,7 @@ package putback
 
 import "testing"
 
-// This is a model of the look for a successor's chunks, in protocol/directory.go. A leader is away, with a put of the head
+// This is a model of the look for a successor's chunks, in protocol/traces.go. A leader is away, with a put of the head
 // that may land at any time. A successor goes on from the head before that or from that one, and flushes. An operator puts
 // either head back, with the records. The leader must not go by a head once the successor has flushed, and may not halt without one.
 
