@@ -4,7 +4,7 @@
 
 | id | how it showed | cause | fix |
 |---|---|---|---|
-| copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | Its identity is checked first. |
+| copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | The node halts, unless the new identity lists its endpoint. To halt then too stopped a node that had slept while its own prefix was put back, adopted and rebuilt. |
 | copies-2 | Beside nodes of 13136ef0, a new endpoint was never admitted. | They read no [applications](bug-moves-6-a-live-replica.md). | A record says whether its process does. Under a leader that does not, its put suffices, so a replica is then let in as it was. |
 | copies-3 | After a rollback to 13136ef0 and a change of key, the [spare key](bug-known-N5-one-bad-bit-dropped-the-backlog.md) stayed under the old one. | That release did not know the file. | It has a name that the release deletes. |
 | copies-4 | In a mixed cluster a lagging node's [last copy](bug-drills-1-the-last-copy-of-a-deposed-leader.md) had the highest number. | Only its name had an epoch. | **None.** The older name has no epoch to compare, so the manual says to compare revisions then. |
@@ -14,9 +14,10 @@
 | copies-8 | A recovery named the old key first, and [no node started](bug-answers-4-a-restart-follows-an-edited-head.md). | It went by the order of its own file. | It goes by the object or saved log that was written furthest on in the history. |
 | copies-9 | Restores from the old and the new home had separate ledgers. | There was none to move. | A move makes one. |
 
-**Cost.** A cluster's first block of revisions gets its end at a move too. A running node whose own prefix is recovered under another identity must be restarted.
+**Cost.** A cluster's first block of revisions gets its end at a move too.
 
-**Left.** A node that has halted at a copy still writes its record there.
+**Left.** A node that has halted at a copy still writes its record there. One that has read an exact clone's records stays halted until it is restarted.
+A recovered copy that was adopted by the very same URL looks like a prefix that was put back, so the nodes set their writes aside and join it.
 
 **Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryKeepsTheNewKeyFirstWhateverTheOrderOfItsFile`.
 In internal/storage/archive/identity, `TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint` and the last two of closing_test.go.

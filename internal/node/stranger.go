@@ -18,7 +18,9 @@ import (
 // takes no peer of another identity, and checks a head whose holder it has not met as a starting node does.
 
 // An adoption is the head.Loss of a bucket that has another identity than this node.
-type adoption struct{}
+type adoption struct {
+	inPlace bool // it was adopted at this node's own endpoint, as a prefix that has been put back is
+}
 
 func (adoption) Unwrap() error { return head.Replaced }
 func (adoption) Error() string {
@@ -39,10 +41,10 @@ func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.ident
 
 // checkIdentity returns an adoption if the bucket has another identity than this node.
 func (m *member) checkIdentity(ctx context.Context) error {
-	id, err := identity.Stored(ctx, m.archive, m.peers.Cluster)
+	id, listed, err := identity.Stored(ctx, m.archive, m.peers.Cluster)
 	if m.isOtherIdentity(id) {
 		m.otherHome.Store(id)
-		return adoption{}
+		return adoption{inPlace: listed}
 	}
 	return err
 }
@@ -68,7 +70,10 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	case mark.Check(h) != nil: // the replica halts
 		return nil
 	case h.Recovered > known.Recovered: // it starts over, and then takes any identity
-		return m.checkIdentity(ctx)
+		if err := m.checkIdentity(ctx); err != (adoption{inPlace: true}) {
+			return err
+		}
+		return nil
 	}
 	var met bool
 	var committed entry.Position

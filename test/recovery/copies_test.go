@@ -106,6 +106,10 @@ func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 			}
 			leadTo(s)
 			reconnect()
+			if kind == "cloned" { // nothing tells its records from the home's, so a node that has read them stays halted
+				s.killAll()
+				s.startAll()
+			}
 			s.must(s.AwaitReady(s.ctx))
 			s.requireAllKept()
 		})

@@ -58,12 +58,13 @@ func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, erro
 }
 
 // Stored returns the identity that the bucket has, whether or not it holds there. It is 0 if that is missing or damaged.
-func Stored(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
+// It also reports whether that lists a's endpoint.
+func Stored(ctx context.Context, a *archive.Archive, cluster uint64) (id uint64, listed bool, _ error) {
 	s, err := getIdentity(ctx, a, cluster)
 	if errors.Is(err, ErrCopy) {
-		return 0, nil
+		return 0, false, nil
 	}
-	return s.ID, err
+	return s.ID, s.knows(a), err
 }
 
 // Ensure is Read, but gives one to a cluster that has never had any. The caller vouches for its endpoint, which is noted.
