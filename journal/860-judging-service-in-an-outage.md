@@ -10,7 +10,8 @@ and would then have excused B4 too.
 **Chosen.** `TestOutageSeeds` begins its outage on a healthy cluster, idle or busy, and strikes only so that a quorum of the head's voters stays. After each fault, every connected node must confirm a write and answer a read.
 In some runs a change of `--replicas` falls due meanwhile. With `--succession` the line must open, and the leader is struck too.
 
-**What it found.** With B4 planted, seed 2 fails. On the mended code, 2 of the first 1,500 failed. One was [a second form of N26](bug-known-N26-the-line-stays-shut.md).
-The other had room in memory for one write, and so drained half a minute's backlog too slowly for the check of health. These seeds now have room for ten.
+**What it found.** With B4 planted, one of the first ten seeds fails. On the mended code, 2 of the first 1,500 failed. One was [a second form of N26](bug-known-N26-the-line-stays-shut.md).
+The other, and 5 of 3,400 later seeds, had limits so small that each spilled chunk held about one write. A node then caught up, restored or drained steadily, but missed a limit of time.
+Each chunk costs a follower a round trip, and the shipped ones hold megabytes. So we changed the plan after those failures: its chunks now hold several writes. The ordinary seeds keep the tiny ones, with shorter outages.
 
 **Not covered.** Restarts, faults of disks, an outage of reads alone, the end of the outage lease, and two faults at one instant. Stories have those.
