@@ -28,6 +28,8 @@ var outageMistakes = []mistake{
 	{name: "the voters change without a rehearsal", story: "TestTwoVotersAreAQuorumThoughOnePausedEarly", edits: []edit{noRehearsal}},
 	{name: "a node is ready while its vote is rehearsed", story: "TestARestartedNodeIsNotReadyWhile", edits: []edit{
 		{"replication/protocol/voters.go", "asWanted && l.healthy(p)", "l.healthy(p)"}}},
+	{name: "a short stall ends the rehearsal of a node's vote", story: "TestANodeWithShortStallsGetsItsVote", edits: []edit{
+		{"replication/protocol/voters.go", " || l.wanted.Contains(p.member)", ""}}},
 	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 1, edits: []edit{noRehearsal}},
 	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
 		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
