@@ -787,3 +787,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ledger-7](bug-ledger-7-a-call-that-requires-a-leader-waits.md) A call that requires a leader waited up to 20 s without one
 - [copies-1 to copies-9](bug-copies-holes-in-the-fixes-of-copies-and-keys.md) Holes in the fixes of copies and keys
 - [quorum-1](bug-quorum-1-ready-before-it-votes.md) A restarted node was ready before it voted
+- [known-R1a](bug-known-R1a-all-nodes-stay-halted.md) All nodes stay halted though the newest head is back
+- [known-R1b](bug-known-R1b-one-node-stayed-halted.md) One node stayed halted while the others served
+- [outage-1](bug-outage-1-a-backlog-test-that-failed-once.md) `TestABacklogOnTheDisksSurvivesItsLeader` failed once
+- [quorum-2](bug-quorum-2-no-change-of-voters-without-listings.md) The voters do not change while the bucket refuses listings
+- [quorum-4](bug-quorum-4-short-stalls-keep-a-seat-empty.md) On a slow bucket, a node with short stalls never got its vote
