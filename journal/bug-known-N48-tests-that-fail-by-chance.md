@@ -8,3 +8,5 @@
 | `TestARunningPeerTakesUpANewCertificateKeyAndCA` | The test's single dial made both ends dial back, and the dialler's own stream could replace it before the welcome. | The dialler's transport is held meanwhile. With 200 ms added before the welcome, the test fails without that and passes with it. |
 | `TestAPIServerRidesThroughLeaderKillsWithoutListingAgain` | Kubernetes drops a watcher that lacks processor time. | CI runs it alone. |
 | The full disks, the small spare, the quota, and garbage on every port | At a load of 170 on 32 cores, too few writes were confirmed to fill anything in two minutes. | Nothing. No answer was wrong, and their limits stay. |
+
+A second reader found the second change as strict. The first could have passed with nothing left to keep, so it also checks that after the kills.

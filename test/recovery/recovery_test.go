@@ -212,6 +212,9 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s.other.Pause() // lest it take over
 	s.leader.Kill()
 	s.other.Kill()
+	if flushed() >= last {
+		t.Fatal("the bucket has every write, so there is nothing to keep")
+	}
 
 	s.requireRefusal("not confirmed", "no\n", assumeStopped, giveUp(s.leader, s.other))
 	s.recoverWithout(s.Others(s.survivor), fmt.Sprintf("the bucket reaches revision %d,", flushed()), fmt.Sprintf("through revision %d,", last),
