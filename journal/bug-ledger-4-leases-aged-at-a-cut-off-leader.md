@@ -6,8 +6,11 @@
 
 **Cause.** The leases' clock ran for as long as the leader lease did. It stopped for renewals that were stuck at the leader, but these waited at the followers.
 
-**Fix.** It also stands still while the leader hears no quorum of the head's voters.
+**Fix.** It also stands still while the leader hears no quorum of the head's voters, and has not seen the head since.
 
-**Cost.** A leader that loses its quorum expires nothing until it has emptied the voters, which takes about three seconds.
+**What failed.** The first form ignored the head. An independent test (quorum-5) kept both followers stalling, and an abandoned lease of 10 s lasted 54 s at a leader that served.
+`TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` is for that.
+
+**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until it next sees the head, which is about a second.
 
 **Test.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage` in test/sim, with a planted mistake.

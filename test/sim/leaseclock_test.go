@@ -21,6 +21,19 @@ func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, leader := w.quietKeyLease(10*second), w.holder()
+		for end := w.now + 2*l.ttl; w.now < end; w.runFor(100 * ms) {
+			resume := pauseOthers(w, leader)
+			w.runFor(3 * second)
+			resume()
+		}
+		w.expect(!l.alive, "the key lease has expired")
+		w.idle = false
+	})
+}
+
 // The voters keep answering, but ever later, so the leader is not cut off.
 func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
@@ -52,5 +65,7 @@ func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 
 func init() {
 	mistakes = append(mistakes, mistake{name: "key leases age at a leader that is cut off", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
-		{"replication/replica/decide.go", "r.CutOff() || ", ""}}})
+		{"replication/replica/decide.go", "r.CutOff() || ", ""}}},
+		mistake{name: "key leases age only with a quorum", story: "TestAnAbandonedKeyLeaseEndsAtALeader", edits: []edit{
+			{"replication/protocol/contact.go", "(l.bound() || l.headSeenAt", "(true || l.headSeenAt"}}})
 }
