@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -64,8 +62,6 @@ func (v *views) current() *encodedView {
 	}
 }
 
-var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster or node")
-
 // checkAddressee turns away a call that is meant for another history. A write's sole copy is only for the very node that
 // it names: if a balancer gave it to two, one could apply it after the other had answered that it changed nothing.
 func (v *views) checkAddressee(ctx context.Context) error {
@@ -81,11 +77,11 @@ func (v *views) checkAddressee(ctx context.Context) error {
 		own = &v.refresh().view
 	}
 	if !own.SharesHistoryWith(to) {
-		return errMisdirected
+		return extension.ErrMisdirected
 	}
 	if own.Self != to.Member {
 		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
-			return errMisdirected
+			return extension.ErrMisdirected
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -92,6 +94,19 @@ func TestNoOtherHistoryServesACallThatABalancerTakesToIt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	own, other := serveAltered(t, node, func(*etcdapi.Cluster) {}), serveAltered(t, node, func(c *etcdapi.Cluster) { c.Self = 2 })
+	conn := connect(t, start(t, proxy.Config{Endpoints: []string{balance(t, own, func() string { return other })}}))
+	alice, kv := signIn(t, conn, "alice"), pb.NewKVClient(conn)
+	must(t, errorOf(kv.Put(alice, &pb.PutRequest{Key: key})))
+	administer(t, node, setPasswordAgain(t))
+	if _, err := kv.Put(alice, &pb.PutRequest{Key: key}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Error(err)
 	}
 }
 
