@@ -8,5 +8,7 @@
 | `TestARunningPeerTakesUpANewCertificateKeyAndCA` | The test's single dial made both ends dial back, and the dialler's own stream could replace it before the welcome. | The dialler's transport is held meanwhile. With 200 ms added before the welcome, the test fails without that and passes with it. |
 | `TestAPIServerRidesThroughLeaderKillsWithoutListingAgain` | Kubernetes drops a watcher that lacks processor time. | CI runs it alone. |
 | The full disks, the small spare, the quota, and garbage on every port | At a load of 170 on 32 cores, too few writes were confirmed to fill anything in two minutes. | Nothing. No answer was wrong, and their limits stay. |
+| `TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo`, `TestClientsKeepToTheirZoneLeaveItWithItsNodeAndComeBack` | Under the race detector at a load of over 200, the first one's puts took all of its two minutes. The second one's streams reached their own two minutes, 72 s into its last wait. | Nothing. |
+| `TestRandomMixOfFaults/5_nodes`, once | An outage began while two nodes had yet to restore, and the test then waited for a leader. That build had [quorum-1](bug-quorum-1-ready-before-it-votes.md), by which a round could begin too soon. | That was fixed. It is not proved to have been the cause. |
 
 A second reader found the second change as strict. The first could have passed with nothing left to keep, so it also checks that after the kills.
