@@ -78,6 +78,8 @@ func TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall(t *testing.T) {
 		w.afterRenewal()
 		heal, resume := bucketOutage(w, nil), pauseOthers(w, w.holder())
 		w.runFor(6 * second)
+		next := headKey{w.head.Counter + 1, w.head.Epoch, w.head.Skipped}
+		w.expect(w.holder().process.headPuts[next] == 0, "it has begun no put, since it could not read the head")
 		resume()
 		w.runFor(w.config.Lease)
 		w.requireReads()

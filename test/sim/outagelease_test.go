@@ -181,6 +181,7 @@ func TestKeyLeasesStandStillInAnOutageWithoutAQuorum(t *testing.T) {
 		w.until("it is granted", func() bool { return l.alive })
 		resume := both(pause(w, w.others(leader)[0]), pause(w, w.others(leader)[1]))
 		w.runFor(store.LeaseTTLMin*second + 1500*ms)
+		w.expect(!leader.process.replica.Route().Accepting, "the leader takes no write that it could not confirm")
 		resume()
 		w.awaitService(second, leader)
 		w.expect(l.alive, "the key lease has outlasted the time in which nobody could renew it")
