@@ -12,6 +12,7 @@ In some runs a change of `--replicas` falls due meanwhile. With `--succession` t
 
 **What it found.** With B4 planted, one of the first ten seeds fails. On the mended code, 2 of the first 1,500 failed. One was [a second form of N26](bug-known-N26-the-line-stays-shut.md).
 The other, and 5 of 3,400 later seeds, had limits so small that each spilled chunk held about one write. A node then caught up, restored or drained steadily, but missed a limit of time.
-Each chunk costs a follower a round trip, and the shipped ones hold megabytes. So we changed the plan after those failures: its chunks now hold several writes. The ordinary seeds keep the tiny ones, with shorter outages.
+We first gave all these seeds larger chunks and smaller values. A second reader found that less strict, and it was undone.
+So about one fresh seed in a thousand still fails on time: by [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md), or by a restore of hundreds of such chunks.
 
 **Not covered.** Restarts, faults of disks, an outage of reads alone, the end of the outage lease, and two faults at one instant. Stories have those.

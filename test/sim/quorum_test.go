@@ -25,11 +25,8 @@ func runOutageSeed(seed uint64, trace io.Writer) (*world, error) {
 		c.Succession = pick(d, protocol.SuccessionOff, protocol.SuccessionOff, auto, always)
 		p.nodeCount = c.Replicas + pick(d, 0, 0, 1)
 		p.outageLease, p.diskBytes = time.Hour, 0
-		// These outages are long. With one write to a spilled chunk, catching up would take longer than they did.
-		c.ChunkBytes, c.WindowBytes = max(c.ChunkBytes, 32<<10), max(c.WindowBytes, 32<<10)
-		c.BacklogBytes, p.valueBytes = max(c.BacklogBytes, 64<<10), min(p.valueBytes, 300)
-		c.DrainBytes = max(c.DrainBytes, 2*c.ChunkBytes)
-		if p.memoryBytes > 0 {
+		if p.memoryBytes > 0 { // these outages are long, and a backlog of one write would take many minutes to drain them
+			c.BacklogBytes = max(c.BacklogBytes, 32<<10)
 			p.memoryBytes = p.memoryNeeded()
 		}
 		p.leaderTimeouts = nil // an heir that waits for longer than a lease may not serve

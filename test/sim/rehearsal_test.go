@@ -10,8 +10,8 @@ func TestANodeWithShortStallsGetsItsVoteThoughPutsAreSlow(t *testing.T) {
 		w.stopCleanly(n)
 		heal := slowPuts(w, nil)
 		n.start()
-		for range 15 {
-			w.runFor(1500 * ms)
+		for range 22 {
+			w.runFor(800 * ms)
 			resume := pause(w, n)
 			w.runFor(700 * ms)
 			resume()

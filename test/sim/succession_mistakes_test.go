@@ -26,7 +26,7 @@ var successionMistakes = []mistake{
 		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}, noRehearsal}},
 	{name: "a bound leader's word closes its epoch", seed: 281, edits: []edit{
 		{"replication/protocol/takeover.go", " && !m.bound()", ""}}},
-	{name: "a voter seals for an heir though the line is shut", seed: 251, edits: []edit{
+	{name: "a voter seals for an heir though the line is shut", story: "TestAVoterThatMissedTheShuttingOfTheLine", edits: []edit{
 		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
 	{name: "an heir takes one seal too few", seed: 1135, edits: []edit{
 		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
@@ -38,7 +38,9 @@ var successionMistakes = []mistake{
 		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch())", "m.seal(0)"}}},
 	{name: "an heir has an outage lease of its own", story: "TestHeirsShareOneOutageLease", edits: []edit{
 		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
-	{name: "an heir forgets when a quorum was last heard", story: "TestHeirsThatSleptForALease", edits: []edit{
+	{name: "an heir forgets when a quorum was last heard", story: "TestAnHeirThatSleepsBeforeAndAfter", edits: []edit{
+		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
+	{name: "voters that slept for a lease go on as heirs", story: "TestHeirsThatSleptForALease", edits: []edit{
 		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"},
 		{"replication/protocol/heir.go", " || !m.wouldInheritLease()", ""}}},
 	{name: "a voter that was away for a lease takes a turn", story: "TestAnHeirServesThoughItWasAwayForALease", edits: []edit{
