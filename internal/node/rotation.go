@@ -29,6 +29,7 @@ const (
 // watchKeyFile takes in new keys, and reports a file with which this node could not start again.
 func (p *deps) watchKeyFile(ctx context.Context) {
 	if p.keys != nil {
+		defer p.noteReplacedKeys()
 		every(ctx, keyInterval, func() {
 			p.admin.ObserveKeyFile(p.keys.Reload())
 			p.noteReplacedKeys()

@@ -192,3 +192,13 @@ func TestANodeThatStartsReadsAHeadUnderAnyKeyOfItsFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsRecalledAsReplacedOnlyOnceItsChangeHasEnded(t *testing.T) {
+	r, named := crypttest.Ring(t, "new", "old"), []crypt.ID{id(t, "new"), id(t, "old")}
+	for ended := range 2 {
+		err := r.Follow(&head.Head{Cluster: 7, Counter: 9, Manifest: head.Manifest{Encryption: named[:2-ended]}})
+		if err != nil || len(r.Replaced()) != ended {
+			t.Errorf("under %v it recalls %v: %v", r.Needed(), r.Replaced(), err)
+		}
+	}
+}

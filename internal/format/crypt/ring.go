@@ -232,10 +232,11 @@ func (r *Ring) follow(h *head.Head) error {
 }
 
 // Replaced returns the keys that have given way to another, for a later process to Recall.
+// It leaves out those that are still needed: a recovery may find no trace of a change that has not ended.
 func (r *Ring) Replaced() []ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Concat(r.replaced, r.recalled)
+	return slices.DeleteFunc(slices.Concat(r.replaced, r.recalled), func(id ID) bool { return slices.Contains(r.needed, id) })
 }
 
 // Recall takes in what an earlier process had seen replaced, and the newest head that it knew.

@@ -31,16 +31,23 @@ func (a *Archive) FindKeys(ctx context.Context, cluster uint64, older head.Manif
 	if err != nil {
 		return nil, err
 	}
-	// The present key goes first: that of whatever was written furthest on in the history.
+	// The present key goes first: that of a log whose node had seen the whole history, or else of the
+	// object that was put last. A change of key rewrites the oldest history first.
 	seen := map[string]head.Mark{}
 	for _, l := range logs {
 		seen[path.Clean(SavedLogName(l))] = l.Seen
 	}
-	ages := map[string][]uint64{}
+	var end uint64
 	for _, o := range objects {
 		name, _ := objname.Parse(o.Name) // which is zero for a log's
-		k := seen[path.Dir(o.Name)]
-		ages[o.Name] = []uint64{uint64(max(name.Last, k.Tip.Index)), k.Counter, uint64(o.Modified.UnixMilli())}
+		end = max(end, uint64(name.Last))
+	}
+	ages := map[string][]uint64{}
+	for _, o := range objects {
+		ages[o.Name] = []uint64{end, 0, uint64(o.Modified.UnixMilli())}
+		if k, isLog := seen[path.Dir(o.Name)]; isLog {
+			ages[o.Name] = []uint64{uint64(k.Tip.Index), k.Counter}
+		}
 	}
 	slices.SortFunc(objects, func(x, y bucket.Object) int { return slices.Compare(ages[y.Name], ages[x.Name]) })
 	found, err := collect(ctx, a, objects, func(ctx context.Context, o bucket.Object) (crypt.ID, error) {

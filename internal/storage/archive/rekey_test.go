@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
@@ -301,5 +302,21 @@ func TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces(t *testing.T) {
 		if _, err := l.Reader().DescribeChunksButOrphans(l.Ctx, listed); !errors.Is(err, crypt.ErrWrongKey) {
 			t.Errorf("with only the %s key: %v", given, err)
 		}
+	}
+}
+
+func TestARecoveryInTheMiddleOfARewriteKeepsTheNewKeyFirst(t *testing.T) {
+	l := newEncryptedLeader(t)
+	l.Write()
+	l.Flush()
+	nameKeys(l, "new", "old")
+	l.Now = l.Now.Add(time.Minute)
+	rewritten := l.CopyBucket()
+	Must(0, rewritten.Archive.Rekey(l.Ctx, l.Latest.Head))
+	oldest := Must(l.Bucket.List(l.Ctx, objname.ChunksPrefix))[0].Name
+	l.Replace(oldest, rewritten.Contents(oldest))
+	rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "new", "old")})
+	if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); !slices.Equal(found, l.Latest.Encryption) {
+		t.Errorf("the keys are %v, and not %v", found, l.Latest.Encryption)
 	}
 }
