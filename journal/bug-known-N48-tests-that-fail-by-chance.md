@@ -12,3 +12,12 @@
 | `TestRandomMixOfFaults/5_nodes`, once | An outage began while two nodes had yet to restore, and the test then waited for a leader. That build had [quorum-1](bug-quorum-1-ready-before-it-votes.md), by which a round could begin too soon. | That was fixed. It is not proved to have been the cause. |
 
 A second reader found the second change as strict. The first could have passed with nothing left to keep, so it also checks that after the kills.
+
+**Stories that fail beyond the seeds that CI tells.** A change to the protocol draws new dice, and can bring such a seed among the first ten.
+
+| story | seen |
+|---|---|
+| `TestAThrottledBucketDelaysATakeoverByUnderASecond` | One or two seeds in a hundred pass the second, since [N13's fix](bug-known-N13-a-rollback-with-the-records.md) added a listing. |
+| `TestOutageSeeds` | About one in a thousand, by [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md) or a slow restore of tiny chunks. |
+| `TestABidderThatHasFollowedAnotherWinner…` | Seed 258, on a halt that is right. |
+| `TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt`, `TestALeaderThatLosesItsQuorumConfirmsWritesThoughEachRequestTakesAThirdOfALease`, `TestANodeThatRestartsInAnOutageServesWithoutTheBucket` | A few in a hundred. Not traced. |

@@ -129,12 +129,12 @@ func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 	})
 }
 
-func (p *process) TraceSuccessor(h head.Head, wide bool, done func(entry.Position, error)) {
+func (p *process) TraceSuccessor(h head.Head, thousands []entry.Index, done func(entry.Position, error)) {
 	ask(p, done, func() (entry.Position, error) {
-		if wide {
-			p.w.running.parallel = 2
+		if len(thousands) > 1 {
+			p.w.running.parallel = len(thousands)
 		}
-		return p.archive.TraceSuccessor(p.ctx, &h, wide)
+		return p.archive.TraceSuccessor(p.ctx, &h, thousands)
 	})
 }
 

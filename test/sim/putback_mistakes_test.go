@@ -18,8 +18,10 @@ func init() {
 			{"storage/archive/loss.go", "c.Last.Index != 0", "false"}}},
 		mistake{name: "a winner that was cut off looks at no index", story: "TestVotersThatWereCutOffDoNotTakeOverPast", edits: []edit{
 			{traces, "if away {", "if away && m.leader == nil {"}}},
+		mistake{name: "a winner needs all its listings at once", story: "TestAThrottledStandbyTakesOver", edits: []edit{
+			{traces, "through = k.answered + 1", "through = len(requests)"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{
-			{"storage/archive/successor.go", "if wide {", "if false {"}}},
+			{"storage/archive/successor.go", "if prefixes == nil {", "if true {"}}},
 		mistake{name: "an entry of a winner's own epoch is no trace", story: "TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecords", edits: []edit{
 			{traces, "made.Epoch == m.unopenedEpoch()", "false"}}},
 		mistake{name: "a winner looks only for later epochs than its own", story: "TestVotersThatWereCutOffDoNotServeInAnEpoch", edits: []edit{

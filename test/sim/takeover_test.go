@@ -61,6 +61,18 @@ func TestAThrottledWinnerLeavesRoomForTwoReadsAtOnce(t *testing.T) {
 	})
 }
 
+// It has no word of its leader's last flushes, so it has three listings to make.
+func TestAThrottledStandbyTakesOver(t *testing.T) {
+	tell(t, usualPlan(2, 1), func(w *world) {
+		old := w.holder()
+		old.kill()
+		w.readsPerSecond = 3
+		w.awaitService(w.config.Lease+10*second, w.others(old)...)
+		w.readsPerSecond = 0
+		old.start()
+	})
+}
+
 func TestAThrottledWinnerKeepsTheRecordsThatItHasRead(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
 		w.leaveOldRecords(50)

@@ -37,6 +37,7 @@ func (m *Machine) readEvidence(copies int, except string, done func([]head.Node,
 // A look is a winner's, for what others have flushed.
 type look struct {
 	done          bool
+	answered      int // of the requests that it has made singly
 	sent, retryAt MonoTime
 	recordsSent   MonoTime // when the latest read of the records that succeeded was
 }
@@ -51,10 +52,18 @@ func (l *leader) traceWin() bool {
 		l.readHead(l.Heartbeat) // which tells an ordinary successor from a rollback
 		return false
 	case !k.done && l.lookIsDue():
-		copies := l.copies(k.sent == 0)
+		singly := k.sent != 0 // a bucket that throttles may never answer them all at once
+		requests := l.traces(l.copies(!singly), singly)
+		through := len(requests)
+		if singly {
+			through = k.answered + 1
+		}
 		k.sent, k.retryAt = l.now, l.now+l.BucketTimeout
-		l.trace(copies, func(err error) {
-			k.done, k.retryAt = k.done || err == nil, l.now+min((l.now-l.since)/16, l.BucketTimeout)
+		together(requests[k.answered:through], func(err error) {
+			if err == nil && singly {
+				k.answered = max(k.answered, through)
+			}
+			k.done, k.retryAt = k.done || err == nil && through == len(requests), l.now+min((l.now-l.since)/16, l.BucketTimeout)
 			if w := &l.win; !k.done && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
 				w.warnAt = l.now + l.Lease
 				l.logger.Error("cannot serve before the objects that follow the head are read", "error", err)
@@ -75,7 +84,10 @@ func (l *leader) lookIsDue() bool {
 }
 
 // trace is one attempt to look, and takes in what it finds.
-func (m *Machine) trace(copies int, done func(error)) {
+func (m *Machine) trace(copies int, done func(error)) { together(m.traces(copies, false), done) }
+
+// traces returns the requests of a look. If they are to be made singly, each is one listing.
+func (m *Machine) traces(copies int, singly bool) []request {
 	// A bucket that throttles must have reads left for the records.
 	switch l := m.leader; {
 	case l == nil:
@@ -97,13 +109,21 @@ func (m *Machine) trace(copies int, done func(error)) {
 	}
 	away := m.mayHaveMissedFlushes()
 	wide := away || len(m.head.Voters) == 0 // a successor's first chunk is then inside its head
+	parts := [][]entry.Index{nil}
+	if wide && singly {
+		parts = [][]entry.Index{{0}, {1}}
+	} else if wide {
+		parts = [][]entry.Index{{0, 1}}
+	}
 	for _, h := range m.headsToTrace() {
-		ask(m.noteMade, func(done func(entry.Position, error)) { m.env.TraceSuccessor(h, wide, done) })
+		for _, thousands := range parts {
+			ask(m.noteMade, func(done func(entry.Position, error)) { m.env.TraceSuccessor(h, thousands, done) })
+		}
 	}
 	if away {
 		ask(m.noteFlushed, func(done func(entry.Position, error)) { m.env.TraceFlush(m.head.Head, done) })
 	}
-	together(requests, done)
+	return requests
 }
 
 type request func(answered func(error))

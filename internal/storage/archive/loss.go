@@ -45,7 +45,7 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	}
 	stored := e.Marks()
 	if v.Counter > 1 { // a backup makes up a first head for each of its stretches, beside the later ones' chunks
-		c, err := a.successorsChunk(ctx, &v.Head, true)
+		c, err := a.successorsChunk(ctx, &v.Head, []entry.Index{0, 1})
 		if err != nil {
 			return head.Version{}, err
 		}

@@ -19,14 +19,14 @@ import (
 // TraceSuccessor makes one attempt to find that a later epoch than h spans has gone on from h's tip and made
 // entries. It returns one of those, or the zero Position. As a rule it takes one short listing, of the chunk after the tip.
 //
-// That chunk may have been inside a head, or of h's own leader. So a wide look takes two listings, of the next thousand entries at least.
-func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head, wide bool) (entry.Position, error) {
-	c, err := a.successorsChunk(withoutRetries(ctx), h, wide)
+// That chunk may have been inside a head, or of h's own leader. So a wide look names thousands of entries instead, and takes a listing for each. The tip's own is 0.
+func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head, thousands []entry.Index) (entry.Position, error) {
+	c, err := a.successorsChunk(withoutRetries(ctx), h, thousands)
 	return c.Last, err
 }
 
 // successorsChunk returns the chunk that ends in that entry, or the zero Chunk.
-func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, wide bool) (head.Chunk, error) {
+func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands []entry.Index) (head.Chunk, error) {
 	// A chunk may hold only what was inherited. So do those of a recovery that was interrupted, and one that was undone adds only its jump.
 	// One that is older than the tip, and does not follow it, is left over from a branch that was abandoned before.
 	tipWall := h.Index.Wall
@@ -37,9 +37,12 @@ func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, wide bool) 
 		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, at.Revision) && (c.After == h.Tip || c.Wall >= tipWall)
 	}
 	folder, first := objname.Folder(objname.ChunksPrefix, h.Cluster), h.Tip.Index+1
-	prefixes := []string{fmt.Sprintf("%s%016d-", folder, first)}
-	if wide {
-		prefixes = []string{fmt.Sprintf("%s%013d", folder, first/1000), fmt.Sprintf("%s%013d", folder, first/1000+1)}
+	var prefixes []string
+	for _, n := range thousands {
+		prefixes = append(prefixes, fmt.Sprintf("%s%013d", folder, first/1000+n))
+	}
+	if prefixes == nil {
+		prefixes = []string{fmt.Sprintf("%s%016d-", folder, first)}
 	}
 	next, err := a.findLaterChunk(ctx, h, prefixes, func(c head.Chunk) bool { return c.After == h.Tip || madeSince(c, h.Tip) })
 	if err != nil || next.Last.Index == 0 || madeSince(next, h.Tip) {
