@@ -1,4 +1,4 @@
-# traces-1: on a throttled bucket, a winner that had been away never served
+# traces-1: on a throttled bucket, a winner that had been away never served (open in part)
 
 **Found by** an independent test of [N13's fix](bug-known-N13-a-rollback-with-the-records.md), which caused it.
 
@@ -12,4 +12,7 @@
 
 **Cost.** After one failed listing, such a takeover takes three trips where it took one.
 
-**Test.** `TestAThrottledStandbyTakesOver` in test/sim, with a planted mistake.
+**Left.** With real processes that standby now serves after 9 s. At two reads a second it still does not, nor does the last of two voters at three. By reading, their next announcement needs the records and its listings in one attempt too.
+The same rule there is left to try. N13's fix stays, since that bug lost writes.
+
+**Tests.** `TestAThrottledStandbyTakesOver` in test/sim, with a planted mistake. Its first draft allowed two reads a second, and it has the finder's three. `TestTheLastOfTwoVotersTakesOverOnAThrottledBucket` is marked.

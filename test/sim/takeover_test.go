@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // leaveOldRecords puts those of nodes that came and went, of which no running process has heard.
@@ -70,6 +71,18 @@ func TestAThrottledStandbyTakesOver(t *testing.T) {
 		w.awaitService(w.config.Lease+10*second, w.others(old)...)
 		w.readsPerSecond = 0
 		old.start()
+	})
+}
+
+func TestTheLastOfTwoVotersTakesOverOnAThrottledBucket(t *testing.T) {
+	known.Bug(t, "traces-1", "does not serve")
+	tell(t, usualPlan(2, 3), func(w *world) {
+		old := w.holder()
+		old.process.pause()
+		w.readsPerSecond = 3
+		w.awaitService(w.config.Lease+20*second, w.others(old)...)
+		w.readsPerSecond = 0
+		old.process.resume()
 	})
 }
 
