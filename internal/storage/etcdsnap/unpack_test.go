@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -244,6 +245,7 @@ func TestWithAKeyNoTemporaryFileShowsASecret(t *testing.T) {
 	state, dir := sample(3000, 1000), t.TempDir()
 	file := save(t, state)
 	t.Setenv("TMPDIR", dir)
+	key := regexp.MustCompile(`key-\d{3}`) // four bytes alone would turn up in random ones
 	for _, keys := range []*crypt.Ring{nil, crypttest.Ring(t, "a")} {
 		o, live := ReadOptions{Keys: keys, Logger: slog.New(slog.DiscardHandler)}, &spy{Reader: bytes.NewReader(file), dir: dir}
 		must(ReadPolicy(t.Context(), live, o))
@@ -255,7 +257,7 @@ func TestWithAKeyNoTemporaryFileShowsASecret(t *testing.T) {
 		}
 		u.close()
 		for _, s := range []*spy{live, packed} {
-			if shows := bytes.Contains(s.seen, []byte("key-")); len(s.seen) == 0 || shows != (keys == nil) {
+			if shows := key.Match(s.seen); len(s.seen) == 0 || shows != (keys == nil) {
 				t.Errorf("with the key %v, keys show in %d bytes: %v", keys.Current(), len(s.seen), shows)
 			}
 		}
