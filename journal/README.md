@@ -795,3 +795,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [later-3, later-4](bug-later-3-a-recovery-during-a-change-of-key.md) After a recovery during a change of key, no node started
 - [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md) In an outage, a follower catches up one chunk at a time
 - [traces-1](bug-traces-1-a-throttled-winner-never-serves.md) On a throttled bucket, a winner that had been away never served (open in part)
+- [last-2](bug-last-2-a-recovery-names-a-retired-key.md) After an old chunk is put back, a recovery names a retired key first (open)

@@ -6,11 +6,14 @@
 
 **Cause.** The leases' clock ran for as long as the leader lease did. It stopped for renewals that were stuck at the leader, but these waited at the followers.
 
-**Fix.** It also stands still while the leader hears no quorum of the head's voters, and has not seen the head since.
+**Fix.** It also stands still while the leader hears no quorum of the head's voters.
 
-**What failed.** The first form ignored the head. An independent test (quorum-5) kept both followers stalling, and an abandoned lease of 10 s lasted 54 s at a leader that served.
-`TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` is for that.
+**A bug of that fix, quorum-5, is open.** An independent test kept both followers stalling, and an abandoned lease of 10 s lasted 54 s at a leader that served.
+`TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` is marked.
 
-**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until it next sees the head, which is about a second.
+**Tried, and undone.** The clock ran if the leader had seen the head since. A further test (last-1) then refused puts, so that no follower could take over, and a held lease ended. That is worse than a late expiry.
+To run it only after a put has landed is left to try.
+
+**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or the voters are emptied.
 
 **Test.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage` in test/sim, with a planted mistake.

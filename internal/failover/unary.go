@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -167,8 +166,6 @@ type write struct {
 	given   bool   // the id is the caller's own
 	tooOld  int    // how many of its ids were
 	inDoubt bool   // some copy may have been applied
-	// strayed says that a balancer took the last copy to another node. In case that also made a second, the next is a repeat under the same id.
-	strayed bool
 }
 
 func (r *Retrier) newWrite(method string, request any) write {
@@ -204,12 +201,10 @@ func (w *write) tryNewID(ctx context.Context) bool {
 	return ok && r.Sender == nil
 }
 
-func (w *write) isRepeat() bool { return w.inDoubt || w.strayed }
-
 // labeled returns the context for w's next copy.
 func (w *write) labeled(ctx context.Context) context.Context {
-	id, isRepeat := w.label(), strconv.FormatBool(w.isRepeat())
-	if w.given && !w.isRepeat() { // it has its caller's mark
+	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt)
+	if w.given && !w.inDoubt { // it has its caller's mark
 		return ctx
 	}
 	if !w.given && metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey) == nil {
@@ -229,7 +224,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	for hasTurn := false; ; {
 		if a := aheadOf(ctx); a != nil {
 			w.id = a.id
-		} else if !w.isRepeat() && !w.given {
+		} else if !w.inDoubt && !w.given {
 			if w.id, err = r.NewID(ctx, w.ask); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 				w.id = unappliableID
 			} else if err != nil {
@@ -274,8 +269,7 @@ func (w *write) label() string {
 // noteFailure notes what a copy's failure says, and reports whether to send another.
 func (w *write) noteFailure(ctx context.Context, err error) bool {
 	r := w.loop.retrier
-	w.strayed = errors.Is(err, extension.ErrMisdirected) || w.strayed && !w.loop.sent()
-	w.inDoubt = w.inDoubt || w.loop.sent() && !w.strayed && !refused(err) && w.id != unappliableID
+	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != unappliableID
 	switch {
 	case !w.inDoubt && !w.given && unusableID(err):
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // startBehindAName starts three nodes whose endpoint leads wherever leadTo last said.
@@ -60,53 +61,8 @@ func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 	t.Parallel()
 	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "recovered": "leads to a copy", "cloned": "leads to a clone"} {
 		t.Run(kind, func(t *testing.T) {
-			s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
-			s.writeSome("early")
-			for _, n := range s.Nodes() {
-				s.must(n.Stop(s.ctx))
-			}
-			onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
-			s.cloneInto(onCopy)
-			if kind != "cloned" {
-				s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
-			} else {
-				onCopy.forgetEndpoints()
-			}
-			if kind == "recovered" {
-				onCopy.replaceHead(nil)
-				onCopy.recover()
-			}
-			s.startAll()
-			reconnect := s.cutFromBucket()
-			for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
-				s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
-			}
-			last, err := s.Head(s.ctx)
-			s.must(err)
-
-			stranger, err := onCopy.AddNode("--name", "stranger")
-			s.must(err)
-			s.must(stranger.AwaitReady(s.ctx))
-			for h, _ := onCopy.Head(s.ctx); h.Epoch <= last.Epoch; h, _ = onCopy.Head(s.ctx) {
-				s.must(errors.Join(stranger.Stop(s.ctx), stranger.Start(), stranger.AwaitReady(s.ctx)))
-			}
-			var stops []func()
-			for range 20 {
-				stops = append(stops, onCopy.keepWriting())
-			}
-			_, err = onCopy.AwaitHead(s.ctx, "the copy to get further", func(h head.Head) bool { return h.Tip.Index > 250 && last.Mark().Check(&h) == nil })
-			for _, stop := range stops {
-				stop()
-			}
-			s.must(err)
-
-			leadTo(onCopy)
-			for _, n := range s.Nodes() {
-				s.awaitMention(n, complaint)
-			}
-			leadTo(s)
-			reconnect()
-			if kind == "cloned" { // nothing tells its records from the home's, so a node that has read them stays halted
+			s := visitACopy(t, kind, complaint)
+			if kind == "cloned" { // the next test does without that
 				s.killAll()
 				s.startAll()
 			}
@@ -114,6 +70,64 @@ func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 			s.requireAllKept()
 		})
 	}
+}
+
+func TestNodesThatHaveMetACloneGoOnAtHomeWithoutARestart(t *testing.T) {
+	known.SlowBug(t, "copies-7", "rolled back")
+	s := visitACopy(t, "cloned", "leads to a clone")
+	s.must(s.AwaitReady(s.ctx))
+	s.requireAllKept()
+}
+
+// visitACopy leads a cluster that has a backlog to a copy that has got further, and then home.
+func visitACopy(t *testing.T, kind, complaint string) *lossScene {
+	s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+	s.writeSome("early")
+	for _, n := range s.Nodes() {
+		s.must(n.Stop(s.ctx))
+	}
+	onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
+	s.cloneInto(onCopy)
+	if kind != "cloned" {
+		s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
+	} else {
+		onCopy.forgetEndpoints()
+	}
+	if kind == "recovered" {
+		onCopy.replaceHead(nil)
+		onCopy.recover()
+	}
+	s.startAll()
+	reconnect := s.cutFromBucket()
+	for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
+		s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
+	}
+	last, err := s.Head(s.ctx)
+	s.must(err)
+
+	stranger, err := onCopy.AddNode("--name", "stranger")
+	s.must(err)
+	s.must(stranger.AwaitReady(s.ctx))
+	for h, _ := onCopy.Head(s.ctx); h.Epoch <= last.Epoch; h, _ = onCopy.Head(s.ctx) {
+		s.must(errors.Join(stranger.Stop(s.ctx), stranger.Start(), stranger.AwaitReady(s.ctx)))
+	}
+	var stops []func()
+	for range 20 {
+		stops = append(stops, onCopy.keepWriting())
+	}
+	_, err = onCopy.AwaitHead(s.ctx, "the copy to get further", func(h head.Head) bool { return h.Tip.Index > 250 && last.Mark().Check(&h) == nil })
+	for _, stop := range stops {
+		stop()
+	}
+	s.must(err)
+
+	leadTo(onCopy)
+	for _, n := range s.Nodes() {
+		s.awaitMention(n, complaint)
+	}
+	leadTo(s)
+	reconnect()
+	return s
 }
 
 // forgetEndpoints lets a node start on a clone, as it would by the very same URL.

@@ -6,17 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/cairn-kv/cairn/internal/base/incoming"
 )
 
 // AddresseeKey is the metadata that has a call's Addressee.
 const AddresseeKey = "cairn-for"
-
-// ErrMisdirected turns away a call that is meant for another Addressee. It speaks only of that node's copy.
-var ErrMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster or node")
 
 // An Addressee is the node that a call is meant for, by the view on its connection. A balancer that ends HTTP/2 can take it to another.
 type Addressee struct {

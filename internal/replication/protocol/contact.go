@@ -42,11 +42,8 @@ func (l *leader) hearsVoters() bool {
 	return l.quorumIs(l.live)
 }
 
-// CutOff reports whether this node leads, no longer hears a quorum of the head's voters, and does not have the head's word instead.
-func (m *Machine) CutOff() bool {
-	l := m.leader
-	return l != nil && !l.hearsVoters() && (l.bound() || l.headSeenAt <= l.outage.quorumAt || l.now >= l.headSeenAt+l.BucketTimeout)
-}
+// CutOff reports whether this node leads, and no longer hears a quorum of the head's voters.
+func (m *Machine) CutOff() bool { return m.leader != nil && !m.leader.hearsVoters() }
 
 // quorumIs reports whether this leader and the voters of which that holds make a quorum.
 func (l *leader) quorumIs(that func(*peer) bool) bool {

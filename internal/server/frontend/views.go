@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -62,6 +64,8 @@ func (v *views) current() *encodedView {
 	}
 }
 
+var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster or node")
+
 // checkAddressee turns away a call that is meant for another history. A write's sole copy is only for the very node that
 // it names: if a balancer gave it to two, one could apply it after the other had answered that it changed nothing.
 func (v *views) checkAddressee(ctx context.Context) error {
@@ -77,11 +81,11 @@ func (v *views) checkAddressee(ctx context.Context) error {
 		own = &v.refresh().view
 	}
 	if !own.SharesHistoryWith(to) {
-		return extension.ErrMisdirected
+		return errMisdirected
 	}
 	if own.Self != to.Member {
 		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
-			return extension.ErrMisdirected
+			return errMisdirected
 		}
 	}
 	return nil

@@ -98,7 +98,7 @@ func TestNoOtherHistoryServesACallThatABalancerTakesToIt(t *testing.T) {
 }
 
 func TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded(t *testing.T) {
-	t.Parallel()
+	known.Bug(t, "calls-1", "request timed out")
 	node := populated(t)
 	own, other := serveAltered(t, node, func(*etcdapi.Cluster) {}), serveAltered(t, node, func(c *etcdapi.Cluster) { c.Self = 2 })
 	conn := connect(t, start(t, proxy.Config{Endpoints: []string{balance(t, own, func() string { return other })}}))

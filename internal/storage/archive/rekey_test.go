@@ -16,6 +16,7 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -318,5 +319,22 @@ func TestARecoveryInTheMiddleOfARewriteKeepsTheNewKeyFirst(t *testing.T) {
 	rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "new", "old")})
 	if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); !slices.Equal(found, l.Latest.Encryption) {
 		t.Errorf("the keys are %v, and not %v", found, l.Latest.Encryption)
+	}
+}
+
+func TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack(t *testing.T) {
+	known.Bug(t, "last-2", "the first key is")
+	l := newEncryptedLeader(t)
+	l.Write()
+	l.Flush()
+	before := l.CopyBucket()
+	nameKeys(l, "new", "old")
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	l.Now = l.Now.Add(time.Minute)
+	oldest := Must(l.Bucket.List(l.Ctx, objname.ChunksPrefix))[0].Name
+	l.Replace(oldest, before.Contents(oldest))
+	rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "new", "old")})
+	if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); found[0] != l.Latest.Encryption[0] {
+		t.Errorf("the first key is %v, and not %v", found[0], l.Latest.Encryption[0])
 	}
 }
