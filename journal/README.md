@@ -796,3 +796,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md) In an outage, a follower catches up one chunk at a time
 - [traces-1](bug-traces-1-a-throttled-winner-never-serves.md) On a throttled bucket, a winner that had been away never served (open in part)
 - [last-2](bug-last-2-a-recovery-names-a-retired-key.md) After an old chunk is put back, a recovery names a retired key first (open)
+- [seeds-1](bug-seeds-1-a-needless-takeover-of-two-voters.md) Of two voters, one that is cut off can depose a live leader (open)

@@ -273,3 +273,12 @@ func TestALeaderThatIsKilledDuringAPutOfTheHeadCostsOneMoreTrip(t *testing.T) {
 		old.start()
 	})
 }
+
+func TestTheLeaderOfTwoVotersOutlastsACutFromTheOther(t *testing.T) {
+	known.Bug(t, "seeds-1", "does not serve")
+	for _, seed := range []uint64{640022795, 640025302} {
+		if _, err := runSeed(seed, nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
