@@ -7,6 +7,7 @@
 | `TestTheSurvivorsLogIsKept` | A leader rightly flushes a write whose quorum is late, and the test expected no flush. | It writes until twelve of its values are beyond the bucket, and expects the bucket's real tip. |
 | `TestARunningPeerTakesUpANewCertificateKeyAndCA` | The test's single dial made both ends dial back, and the dialler's own stream could replace it before the welcome. | The dialler's transport is held meanwhile. With 200 ms added before the welcome, the test fails without that and passes with it. |
 | `TestWithAKeyNoTemporaryFileShowsASecret`, once | It looked for four bytes in 3 MB of ciphertext, which has them about once in 1,400 times. We did not keep that file. | It looks for seven, which 2,900 of its 3,000 keys have. |
+| `TestAWatchLeavesADeadNodeForEachReason` | A broken stream could go on elsewhere before the pool had recorded why. | It waits for that reason. Of 24 processes with 250 runs each, ten failed before, and none after. |
 | `TestAPIServerRidesThroughLeaderKillsWithoutListingAgain` | Kubernetes drops a watcher that lacks processor time. | CI runs it alone. |
 | The full disks, the small spare, the quota, and garbage on every port | At a load of 170 on 32 cores, too few writes were confirmed to fill anything in two minutes. | Nothing. No answer was wrong, and their limits stay. |
 | `TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo`, `TestClientsKeepToTheirZoneLeaveItWithItsNodeAndComeBack` | Under the race detector at a load of over 200, the first one's puts took all of its two minutes. The second one's streams reached their own two minutes, 72 s into its last wait. | Nothing. |

@@ -51,6 +51,9 @@ func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
 				revision := r.put("key", nil)
 				member = w.expectEvent(0, revision).Header.MemberId
 			}
+			for len(r.reasons()) == 0 { // a stream that breaks may go on elsewhere before the pool has been told
+				r.must(wait.Sleep(r.ctx, time.Millisecond))
+			}
 			if got := r.reasons(); got[0] != want {
 				t.Errorf("the node was left as %v", got)
 			}
