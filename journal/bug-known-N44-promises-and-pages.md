@@ -12,3 +12,10 @@ Where the code keeps the stronger of two statements, both pages now make that on
 **Left.** Promises 23, 31, 49, 68 and 75 keep limits that are the price of a design, each with its reason on its page. Promise 27's list of limits now has the one that only its guide gave: a copy whose reads are gone is told its revision.
 
 **Test.** test/house checks that marked tests and known issues match, and that links lead somewhere. Nothing checks that two pages agree.
+
+**Two tests that expected a fault are gone.** No second reader's agreement to either removal is on record.
+
+| test | what checks its claim |
+|---|---|
+| `TestAWriteIsLostIfItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory` | `TestAWriteSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory`, which is marked as J14. |
+| `TestPythonClientsAreToldTheSameByEtcdAndCairn` | The marked tests of F91, F92 and F100. Whether they still compare with etcd has not been checked. |
