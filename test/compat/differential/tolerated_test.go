@@ -6,10 +6,13 @@ import (
 	"context"
 	"slices"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 // mayBeStale reports whether etcd lets a node that lags answer the request from
@@ -126,6 +129,20 @@ func (r *run) noteRepeats(events []*mvccpb.Event) {
 			r.changesAKeyTwice[revision] = true
 		}
 		changedAt[key] = revision
+	}
+}
+
+// supplyPrevKV asks etcd for a previous value that its event lacks, by the read that it makes itself. It starts a
+// watch before it notes that those are wanted, so the first events of a replay can go without.
+func (r *run) supplyPrevKV(event *mvccpb.Event) {
+	before := event.Kv.ModRevision - 1
+	if event.PrevKv != nil || event.Kv.CreateRevision > before || before < r.compacted {
+		return
+	}
+	response, err := pb.NewKVClient(r.etcd).Range(clustertest.Context(r.t), &pb.RangeRequest{Key: event.Kv.Key, Revision: before})
+	require.NoError(r.t, err)
+	if len(response.Kvs) > 0 {
+		event.PrevKv = response.Kvs[0]
 	}
 }
 

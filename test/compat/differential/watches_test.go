@@ -122,6 +122,9 @@ func (w *watches) settle() {
 	want, got := w.streams[0].received, w.streams[1].received
 	for _, id := range slices.Sorted(maps.Keys(want)) {
 		for i := range min(len(want[id]), len(got[id])) {
+			if events := want[id][i].Events; len(events) > 0 && w.open[id].GetPrevKv() {
+				w.supplyPrevKV(events[0])
+			}
 			w.demandEqual(w.open[id], want[id][i], got[id][i])
 		}
 		if len(want[id]) != len(got[id]) {
