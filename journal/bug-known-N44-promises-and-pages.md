@@ -13,9 +13,12 @@ Where the code keeps the stronger of two statements, both pages now make that on
 
 **Test.** test/house checks that marked tests and known issues match, and that links lead somewhere. Nothing checks that two pages agree.
 
-**Two tests that expected a fault are gone.** No second reader's agreement to either removal is on record.
+**Two tests that expected a fault are gone.** A second reader found the first one's replacement as strict. Two of the second one's eight cases no longer ran on etcd, and do so again.
 
 | test | what checks its claim |
 |---|---|
 | `TestAWriteIsLostIfItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory` | `TestAWriteSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory`, which is marked as J14. |
-| `TestPythonClientsAreToldTheSameByEtcdAndCairn` | The marked tests of F91, F92 and F100. Whether they still compare with etcd has not been checked. |
+| `TestPythonClientsAreToldTheSameByEtcdAndCairn` | The marked tests of F91, F92 and F100. They run on etcd too. |
+
+**A second reading of the promises** found two old bugs that had been written into limits: the rest of F93 in promise 5, and weakened-a20 in promise 27. Both promises have their words back.
+Three fixes cost part of a promise, and stand among the exceptions: N16's (34), stress-T1's (86) and that of the copied pass (125). The same reading found nine refusals that had no step in the changelog.
