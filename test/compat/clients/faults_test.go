@@ -1,10 +1,8 @@
 package clients
 
 import (
-	"maps"
 	"net/http"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
@@ -31,15 +29,17 @@ func onBoth(t *testing.T, test func(t *testing.T, address string)) {
 	})
 }
 
-// pythonFaults has what the caller sees in each case of faults.py. docs/guide/compatibility.md puts them down to the
+// pythonFaults has what the caller sees on etcd in each case of faults.py. docs/guide/compatibility.md puts them down to the
 // clients. If a newer client is told something on etcd, take its fault off that page.
 var pythonFaults = map[string]string{
 	"grpc_late_answer":          "an event of a", // though it watches b
 	"grpc_missing_right":        "nothing",
+	"grpc_stale_token":          "nothing",
 	"gateway_compacted":         "nothing",
 	"gateway_missing_right":     "nothing",
 	"gateway_broken_connection": "nothing",
 	"gateway_another_history":   "nothing",
+	"gateway_new_password":      "an event of a", // which is no fault of the client's: the watch goes on
 }
 
 func seenByPython(t *testing.T, name, address string) string {
@@ -65,7 +65,7 @@ func TestPythonClientsHaveTheirFaultsOnEtcdToo(t *testing.T) {
 
 func TestPythonsGatewayClientIsToldThatItsWatchHasEnded(t *testing.T) {
 	known.Bug(t, "F91", "(?s)(its caller saw nothing.*){5}")
-	for _, name := range append(slices.Collect(maps.Keys(pythonFaults)), "gateway_new_password") {
+	for name := range pythonFaults {
 		if strings.HasPrefix(name, "gateway_") && seenOnCairn(t, name) == "nothing" {
 			t.Errorf("%s: its caller saw nothing", name)
 		}
