@@ -220,3 +220,24 @@ func TestNodesAreFollowedToNewAddresses(t *testing.T) {
 	}
 	r.inUse()
 }
+
+func TestAPoolWhoseEndpointHasDiedUsesDiscoveredNodesThatHaveSwappedAddresses(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	a, b := r.servers[1].relay, r.servers[2].relay
+	for _, s := range r.servers {
+		s.relay.silent.Store(true)
+	}
+	r.resetAll()
+	r.awaitReady(0)
+	for _, s := range r.servers {
+		s.change(func(c *etcdapi.Cluster) {
+			c.Members[1].ClientURL, c.Members[2].ClientURL = c.Members[2].ClientURL, c.Members[1].ClientURL
+		})
+	}
+	a.target.Store(b.target.Swap(a.target.Load()))
+	a.silent.Store(false)
+	b.silent.Store(false)
+	r.resetAll()
+	r.awaitReady(2)
+	r.inUse()
+}
