@@ -11,6 +11,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -102,6 +103,28 @@ func TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind(t 
 		}
 	}
 	t.Error("stream after stream goes to the node that is left behind")
+}
+
+func TestANodeThatIsLeftBehindSendsAwayObserversAndCandidates(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	node, name := apitest.NewNode(t), []byte("e")
+	var cut atomic.Bool
+	_, address := node.Serve(t, cutNode{node, &cut}, etcdapi.Options{WriteTimeout: 3 * time.Second})
+	elections := v3electionpb.NewElectionClient(dialFrom(t, 1, address))
+	must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("e/winner"))}))
+	observer := must(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: name}))
+	must(observer.Recv())
+	ends := make(chan error, 2)
+	go func() { ends <- failure(observer.Recv()) }()
+	go func() { ends <- failure(elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name})) }()
+	eventually(t, "both wait", func() bool { return node.Watchers() > 1 })
+	cut.Store(true)
+	for range 2 {
+		if err := <-ends; err == nil || !strings.Contains(err.Error(), "going on without this node") {
+			t.Error(err)
+		}
+	}
 }
 
 func watchJSONAs(t *testing.T, address, agent string) (nextLine func() string) {

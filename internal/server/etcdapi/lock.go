@@ -154,7 +154,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 		}
 		winner := elected.Kv.GetKey()
 		heard = 0 // for a watch that compaction overtakes
-		err = q.watchEvents(ctx, watch.Request{Range: q.keys, Start: elected.Header.Revision + 1}, func(e *mvccpb.Event) error {
+		err = q.watchEvents(ctx, []watch.Request{{Range: q.keys, Start: elected.Header.Revision + 1}}, func(e *mvccpb.Event) error {
 			switch {
 			case winner != nil && !bytes.Equal(e.Kv.Key, winner):
 				return nil

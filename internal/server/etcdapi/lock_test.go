@@ -87,7 +87,7 @@ func TestAWaiterThatGivesUpLeavesTheQueueUnlessItHasTriedAgain(t *testing.T) {
 	f.contend(ctx, f.lockRequest())
 	again := f.contend(t.Context(), persistent)
 	giveUp()
-	eventually(t, "only one call is left", func() bool { return f.node.Watchers() == 2 }) // its own watch, and contend's
+	eventually(t, "only one call is left", func() bool { return f.node.Watchers() == 3 }) // its own two watches, and contend's
 	eventually(t, "one has left", func() bool { return must(f.Get(t.Context(), "l/", clientv3.WithPrefix())).Count == 2 })
 	must(f.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: held.Key}))
 	if err := <-again; err != nil {
@@ -103,6 +103,20 @@ func TestAWaiterWhoseLeaseEndsDoesNotGetTheLock(t *testing.T) {
 	must(f.Revoke(ctx, clientv3.LeaseID(waiter.Lease)))
 	must(f.Revoke(ctx, clientv3.LeaseID(holder.Lease)))
 	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "expired") {
+		t.Error(err)
+	}
+}
+
+func TestAWaiterIsToldThatItsLeaseHasEndedThoughTheHolderStays(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f := serve(t)
+	must(f.locks().Lock(ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(f.Grant(ctx, 600)).ID)}))
+	waiter := f.lockRequest()
+	outcome := f.contend(ctx, waiter)
+	eventually(t, "it waits", func() bool { return f.node.Watchers() > 1 })
+	must(f.Revoke(ctx, clientv3.LeaseID(waiter.Lease)))
+	if err := <-outcome; !errors.Is(err, requestid.ErrPlaceLost) {
 		t.Error(err)
 	}
 }
@@ -178,7 +192,7 @@ func TestACallThatGivesUpDoesNotFreeALockThatAnotherWithItsLeaseHolds(t *testing
 	late, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "late", ""))
 	defer giveUp()
 	f.contend(late, shared)
-	eventually(t, "both wait", func() bool { return f.node.Watchers() == 4 })
+	eventually(t, "both wait", func() bool { return f.node.Watchers() == 6 })
 
 	stall <- struct{}{}
 	must(f.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: first.Key}))

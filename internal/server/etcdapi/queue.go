@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -259,8 +260,10 @@ func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.R
 		if ahead == nil {
 			return q.header(state.Revision()), nil
 		}
-		gone := watch.Request{Range: entry.RangeOf(ahead.Key, nil), Start: state.Revision() + 1, NoPut: true}
-		if err := q.watchEvents(ctx, gone, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
+		gone := func(key []byte) watch.Request {
+			return watch.Request{Range: entry.RangeOf(key, nil), Start: state.Revision() + 1, NoPut: true}
+		}
+		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
 			return nil, err
 		}
 	}
@@ -291,20 +294,24 @@ func (q lockQueue) best(ctx context.Context, state *store.State, beats func(kv, 
 
 var errLookAgain = errors.New("the queue must be read again")
 
-// watchEvents hands each event of a watch to f. It returns nil once f says errLookAgain,
-// or compaction overtakes the watch.
-func (q lockQueue) watchEvents(ctx context.Context, r watch.Request, f func(*mvccpb.Event) error) error {
+// watchEvents hands each event of some watches to f. It returns nil once f says errLookAgain,
+// or compaction overtakes one of them.
+func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	q.queueWaits.Store(&cancel, nil)
+	defer q.queueWaits.Delete(&cancel)
 	if q.history.Current().Policy().Enabled() {
 		go q.keepUsingToken(ctx) // ends just after this call
 	}
 	stream := q.hub.NewStream()
 	defer stream.Close()
 	stream.Account = frontend.AccountOf(ctx)
-	if err := stream.Watch(ctx, r); err != nil {
-		return err
+	for _, r := range watches {
+		if err := stream.Watch(ctx, r); err != nil {
+			return err
+		}
 	}
 	call := grpcserver.CallOf(ctx)
 	call.Keep(nil) // the wait may be long, and needs no room
@@ -338,4 +345,18 @@ func (q lockQueue) watchEvents(ctx context.Context, r watch.Request, f func(*mvc
 		return nil
 	}
 	return err
+}
+
+// endStrandedWaits sends away the calls that wait at a node which is left behind, since a waiter whose turn has come holds up all
+// after it. Unlike watches, clients do not make these calls again by themselves, so they are kept for as long as a write would be.
+func (s *Server) endStrandedWaits() {
+	for behind := time.Duration(0); wait.Sleep(s.running, patrolInterval) == nil; {
+		if !s.backend.Cluster().LeftBehind {
+			behind = 0
+		} else if behind += patrolInterval; behind >= s.options.WriteTimeout { // a pause of this process does not count
+			for end := range s.queueWaits.Range {
+				(*end.(*context.CancelCauseFunc))(errLeftBehind)
+			}
+		}
+	}
 }

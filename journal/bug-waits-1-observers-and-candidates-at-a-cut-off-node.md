@@ -1,0 +1,16 @@
+# waits-1: a node that was cut off kept its observers and candidates waiting
+
+**Found by** a reading of the code, and then run with real processes.
+
+**How it showed.** A follower was cut off from the others, and the winner of an election resigned. For the 40 s of the cut its `Observe` stayed open and silent, and its `Campaign` was not told that it had won.
+Nobody else can win while that candidate renews its lease at another node.
+
+**Cause.** A node that is left behind ends its watch streams. These calls watch inside the node, where nothing ended them.
+
+**Fix.** Once a node has been left behind for as long as it would hold a write, 20 s, it ends them. An observer gets `Unavailable`. A `Lock` or a `Campaign` has an unknown outcome, and finds its place if it is made again elsewhere.
+
+**Turned down.** To end them with the watches, after 300 ms. Stock clients resume a watch and not these calls, so every short cut would become an error.
+
+**Cost.** A stock client whose cut would have healed after more than 20 s now gets an error.
+
+**Test.** `TestANodeThatIsLeftBehindSendsAwayObserversAndCandidates` in internal/server/etcdapi failed before.
