@@ -99,8 +99,11 @@ func Applied(revision int64, reason error) error {
 	if why.Code() == codes.Unavailable {
 		code = codes.Unavailable
 	}
-	// Some clients know etcd's errors by their words, and must not find one in this.
-	text := strings.TrimPrefix(strings.TrimPrefix(why.Message(), "etcdserver: "), "cairn: ")
+	// Some clients know etcd's errors, and refusals, by their words, and must not find one in this.
+	text := why.Message()
+	for _, prefix := range []string{refusedPrefix, "etcdserver: ", "cairn: "} {
+		text = strings.TrimPrefix(text, prefix)
+	}
 	return status.Errorf(code, appliedFormat+"%s", revision, text)
 }
 

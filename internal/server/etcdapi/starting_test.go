@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
@@ -60,5 +61,18 @@ func TestANodeThatIsLeftBehindAsItStartsTurnsAWatchWithATokenAway(t *testing.T) 
 	_, err := must(pb.NewWatchClient(dialFrom(t, 1, address)).Watch(ctx)).Recv()
 	if said := status.Convert(err).Message(); !strings.Contains(said, "REFUSED_STREAM") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARepeatOfAnAppliedWriteIsNotCalledRefusedByANodeThatCannotCatchUp(t *testing.T) {
+	f := serve(t)
+	ctx := requestid.Attach(t.Context(), requestid.ID{Nonce: [16]byte{1}, Since: 1}, true)
+	revision := must(f.Put(ctx, "a", "")).Header.Revision
+	n := &startingNode{Node: f.node}
+	n.failures.Store(1 << 30)
+	_, address := n.Serve(t, n, etcdapi.Options{Trouble: func() ([]string, bool) { return []string{"the bucket is away"}, true }})
+	_, err := pb.NewKVClient(dialFrom(t, 1, address)).Put(ctx, &pb.PutRequest{Key: []byte("a")})
+	if at, _ := requestid.AppliedAt(err); at != revision || strings.Contains(err.Error(), requestid.RefusedText) {
+		t.Error(err)
 	}
 }

@@ -159,7 +159,9 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 		return stream.Refuse(ctx, r.StartRevision, refusal)
 	}
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
-		stream.Account, _ = s.ClientFor(ctx)
+		if stream.Account, err = s.ClientFor(ctx); err != nil {
+			return err
+		}
 	}
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,

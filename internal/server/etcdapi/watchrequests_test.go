@@ -2,12 +2,17 @@ package etcdapi_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
@@ -77,4 +82,32 @@ func TestNewWatchesShareOnlyAReadThatBeganAfterTheyArrived(t *testing.T) {
 	created(3)
 	close(<-node.reads)
 	created(1)
+}
+
+// A rehomedNode has the identity that its test gives it.
+type rehomedNode struct {
+	gatedNode
+	identity *atomic.Uint64
+}
+
+func (n rehomedNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.Identity = n.identity.Load()
+	return c
+}
+
+func TestAStreamThatCanNoLongerBeChargedGetsNoWatch(t *testing.T) {
+	node := rehomedNode{gatedNode{apitest.NewNode(t), make(chan chan struct{})}, new(atomic.Uint64)}
+	node.identity.Store(100)
+	server, address := node.Serve(t, node, etcdapi.Options{})
+	ctx := metadata.AppendToOutgoingContext(t.Context(), extension.AddresseeKey, extension.Addressee{Home: 100}.String())
+	stream := must(pb.NewWatchClient(dialFrom(t, 1, address)).Watch(ctx))
+	must(0, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+	read := <-node.reads
+	node.identity.Store(101)
+	server.WakeSubscribers()
+	close(read)
+	if r, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Error(r, err)
+	}
 }
