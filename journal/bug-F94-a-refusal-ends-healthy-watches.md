@@ -14,8 +14,7 @@ The watchers are told, and on etcd they go on. That breaks promises 57 and 17.
 
 **Cost.** A watch can get a notice that it did not ask for.
 
-**Still open.** (a) at a node itself, which has no such notices, and (b), where to keep the stream would bring F82 back. Neither was tried. `TestNpmsQuietWatchOutlivesTheRefusalOfAnotherAtANodeToo` and
-`TestNpmsRunningWatchesOutliveARefusalForAnExpiredToken` are marked.
+**Fixed later:** (a) at a node itself, as `TestNpmsQuietWatchOutlivesTheRefusalOfAnotherAtANodeToo` shows, and [(b)](bug-known-F94-a-refusal-ends-npms-watches.md).
 
 **Attacked** at e1b317d, with real processes. The first case now passes through the proxy. Six npm clients that read slowly had about 98 watches refused each, at a node and through a proxy with 4 MiB for streams, while nodes were paused and killed.
 Their other watches missed and repeated nothing. Whether a stream was shed just as it was ended is not known.

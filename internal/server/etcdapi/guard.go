@@ -29,12 +29,13 @@ var errLeftBehind = status.Error(codes.Unavailable, "cairn: the cluster is going
 //
 // A watch goes by the rights of the user who opened its stream. It outlives their token's expiry, but not their password.
 type watchGuard struct {
-	server   *Server
-	ctx      context.Context
-	end      context.CancelCauseFunc
-	stream   *watch.Stream
-	stays    bool // see staysKey
-	stranger bool // its watches are checked even while authentication is off
+	server    *Server
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	stream    *watch.Stream
+	stays     bool // see staysKey
+	stranger  bool // its watches are checked even while authentication is off
+	usesToken bool // see useWatchersTokens
 
 	spared atomic.Pointer[auth.Policy] // one that was found to permit some watch of the stream
 }
@@ -93,10 +94,11 @@ func (s *Server) recheckWatches() {
 
 // useWatchersTokens counts each resumable watch stream as using its token. If this node dies, the stream goes on
 // elsewhere only with a good one. Its caller could resume it, but from a revision that may have been compacted.
+// It does the same for a client that would never get a new token.
 func (s *Server) useWatchersTokens() {
 	for wait.Sleep(s.running, s.options.TokenTTL/2) == nil {
 		for g := range s.guards.Range {
-			if g := g.(*watchGuard); g.stream.Resumable {
+			if g := g.(*watchGuard); g.usesToken {
 				s.checkAccess(forgetCaller(g.ctx), s.history.Current(), anyone)
 			}
 		}

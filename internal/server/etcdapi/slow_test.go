@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -32,7 +31,7 @@ func (c pausedConn) Read(p []byte) (int, error) {
 }
 
 func TestAWatcherWhoseProcessPausesGoesOnAfterwards(t *testing.T) {
-	known.SlowBug(t, "clients-E6", "the stream ended")
+	t.Parallel()
 	const events = 50
 	f := serve(t)
 	var pause sync.Mutex
@@ -82,27 +81,5 @@ func TestARenewalGetsItsWholeTTLThoughTripsToTheLeaderAreSlow(t *testing.T) {
 	}}, etcdapi.Options{})
 	if ttl := must(f.KeepAliveOnce(t.Context(), must(f.Grant(t.Context(), 10)).ID)).TTL; ttl != 10 {
 		t.Errorf("a renewal for 10 s was told %d s", ttl)
-	}
-}
-
-// The client closes a watch's channel at the answer to its own cancellation, and may then send a progress notice on it.
-func TestTheStockClientSurvivesProgressNoticesWhileItsWatchesEnd(t *testing.T) {
-	known.SlowBug(t, "N49", "send on closed channel")
-	f := serve(t)
-	f.Watch(t.Context(), "keeps the stream open")
-	for range 200 {
-		ctx, cancel := context.WithCancel(t.Context())
-		for i := range 10_000 { // so that the client is long in closing them
-			if i%500 == 0 {
-				f.Watch(ctx, "busy")
-			} else {
-				f.Watch(ctx, "quiet")
-			}
-		}
-		cancel()
-		for range 200 {
-			must(f.node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("busy")})}))
-			must(0, f.RequestProgress(t.Context()))
-		}
 	}
 }

@@ -43,6 +43,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	stream.Shortcut, stream.HoldsAnswers = out, true
 	stream.Resumable, stream.GoClient = extension.IsResumable(ctx), workarounds.IsGoClient(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
+	g.usesToken = stream.Resumable || out.workarounds.KeepsItsToken()
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call

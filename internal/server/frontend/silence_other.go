@@ -2,6 +2,6 @@
 
 package frontend
 
-func setUserTimeout(tcpConn) {}
+func limitSilence(tcpConn) (stop func()) { return func() {} }
 
 func hasHungUp(tcpConn) bool { return false }

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -21,7 +23,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const npmAgent, pythonAgent = "grpc-node-js/1.14.0", "grpc-python/1.51.1"
@@ -46,15 +47,33 @@ func TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose(t *testing.T) {
 	}
 }
 
-// That client never signs in again for a stream, so it could not resume them.
-func TestNpmsRunningWatchesOutliveARefusalForAnExpiredToken(t *testing.T) {
-	known.Bug(t, "F94", "the stream ended")
-	running, _ := afterTheTokenHasExpired(t, npmAgent, false)
-	_, err := askFor(running)
-	must(t, err)
-	_ = running.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
-	if _, err := running.Recv(); err != nil {
-		t.Errorf("the stream ended: %v", err)
+// A refusal would end its stream, and that client would resume the others with the same token.
+func TestNpmsStreamTakesANewWatchLongAfterItsTokenWasLastSent(t *testing.T) {
+	t.Parallel()
+	const ttl = 100 * time.Millisecond
+	for _, proxied := range []bool{false, true} {
+		var elapsed atomic.Int64
+		node, now := populated(t), func() time.Time { return time.Unix(1e9, elapsed.Load()) }
+		_, address := node.Serve(t, node, etcdapi.Options{Now: now, TokenTTL: ttl})
+		if proxied {
+			address = start(t, proxy.Config{Endpoints: []string{address}})
+		}
+		conn := connectAs(t, address, npmAgent)
+		ctx, cancel := context.WithTimeout(signIn(t, conn, "alice"), time.Minute)
+		defer cancel()
+		running, err := pb.NewWatchClient(conn).Watch(ctx)
+		must(t, err)
+		must(t, errorOf(askFor(running)))
+		token, _ := auth.ParseToken(failover.TokenOf(ctx))
+		for range 20 {
+			elapsed.Add(int64(ttl / 2))
+			for node.History.Current().TokenExpiry(token.ID()) < now().Add(ttl).UnixMilli() {
+				must(t, wait.Sleep(ctx, time.Millisecond))
+			}
+		}
+		if r, err := askFor(running); err != nil || r.Canceled {
+			t.Error(r, err)
+		}
 	}
 }
 

@@ -73,6 +73,9 @@ func (w Set) AfterRefusal(r *pb.WatchResponse) error {
 // ResumesAfterAnyError reports whether the client would hide why its stream ended, and ask again without end.
 func (w Set) ResumesAfterAnyError() bool { return w.library == npmEtcd3 }
 
+// KeepsItsToken reports whether the client would ask for every later watch, and resume them all, with the token that it has.
+func (w Set) KeepsItsToken() bool { return w.library == npmEtcd3 }
+
 // IsGoClient reports whether a call is from etcd's Go client, which alone gives its version.
 func IsGoClient(ctx context.Context) bool {
 	return len(incoming.Values(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
