@@ -11,9 +11,7 @@
 **Cost.** Behind a balancer that spreads one connection's calls over the nodes, most writes take a second round trip, and their failed compares are logged and count against the budget of ids.
 In an overload, or without a leader, such a write is repeated or ends as unknown, where it would have been refused.
 
-**A bug of that fix, calls-1, is open.** An independent test found that the copy which was turned away left its write in doubt. So behind a balancer that never retries, a proxy said `request timed out` to a caller whose token had ended.
-To leave no doubt after such a copy was tried, and undone: a further test (last-3) had a put applied twice by that, behind a balancer that retries.
-`TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded` is marked.
+That fix caused [calls-1](bug-calls-1-an-ended-token-times-out.md).
 
 **Still open** if both copies reach one node, or two proxies. To log every failed compare would mend that, but those of a busy user would use up the ids that are remembered, with no balancer at all. A write under `WithID` has no mark, and is safe.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"net/url"
 	"slices"
 	"strings"
@@ -50,6 +51,9 @@ type Retrier struct {
 	seenWithToken, seenWithout atomic.Pointer[seenRevision]
 	accepted                   tokenSet
 	findings                   findings
+	// strays says that a balancer has taken a write to another member than was meant. Most writes will
+	// then be in doubt after their first copy, when it is too late to tell a caller to sign in again.
+	strays atomic.Bool
 
 	makeTurns sync.Once
 	turns     chan struct{} // see awaitTurn
@@ -122,8 +126,9 @@ func parseEndpoint(endpoint string) (resolver.Address, error) {
 // so that they see what a client of a single node would. The calls of a connection
 // that name no Affinity share one.
 type Affinity struct {
-	placement atomic.Pointer[placement]
-	lead      atomic.Pointer[lead]
+	placement  atomic.Pointer[placement]
+	lead       atomic.Pointer[lead]
+	sharesLead *Affinity // if not nil, has the lead for this one
 }
 
 type affinityKey struct{}
@@ -131,4 +136,27 @@ type affinityKey struct{}
 // WithAffinity returns the context for a call of a's group.
 func WithAffinity(ctx context.Context, a *Affinity) context.Context {
 	return context.WithValue(ctx, affinityKey{}, a)
+}
+
+// affinitiesMax is enough to spread evenly over the most nodes.
+const affinitiesMax = 256
+
+// affinities stand for the callers whose calls all come on one connection.
+type affinities struct {
+	callerOf func(context.Context) string
+	all      [affinitiesMax]Affinity
+}
+
+// WithAffinities returns the context for the calls of many callers, each of which keeps to one node. They share
+// what they have seen, so no read goes back though one client makes each of its calls as another caller.
+func WithAffinities(ctx context.Context, callerOf func(context.Context) string) context.Context {
+	a := &affinities{callerOf: callerOf}
+	for i := range a.all {
+		a.all[i].sharesLead = &a.all[0]
+	}
+	return context.WithValue(ctx, affinityKey{}, a)
+}
+
+func (a *affinities) of(ctx context.Context) *Affinity {
+	return &a.all[crc32.ChecksumIEEE([]byte(a.callerOf(ctx)))%affinitiesMax]
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -31,6 +32,7 @@ type floor struct {
 }
 
 func (a *Affinity) floor() *floor {
+	a = cmp.Or(a.sharesLead, a)
 	if l := a.lead.Load(); l != nil {
 		return &floor{a, l.node, l.revision.Load()}
 	}

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -83,4 +84,18 @@ func TestASerializableReadIsAnsweredByANodeThatIsBehindAfterAFailover(t *testing
 	first.relay.redirect(nowhere)
 	_, err := pb.NewKVClient(r.conn).Range(r.ctx, serializable)
 	r.must(err)
+}
+
+func TestASerializableReadShowsAnEarlierWriteThoughEachCallHasAnotherCaller(t *testing.T) {
+	r, _ := aheadOfTheOthers(t)
+	var calls atomic.Int64
+	ctx := WithAffinities(r.ctx, func(context.Context) string { return strconv.FormatInt(calls.Add(1), 10) })
+	for shown := 0; shown < 10; {
+		response, err := pb.NewKVClient(r.conn).Range(ctx, serializable)
+		if r.must(err); len(response.Kvs) > 0 {
+			shown++
+		} else if shown > 0 {
+			t.Fatal("a read went back:", response)
+		}
+	}
 }

@@ -175,8 +175,11 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 }
 
 func (k *picker) affinityOf(ctx context.Context) *Affinity {
-	if affinity, ok := ctx.Value(affinityKey{}).(*Affinity); ok {
-		return affinity
+	switch a := ctx.Value(affinityKey{}).(type) {
+	case *Affinity:
+		return a
+	case *affinities:
+		return a.of(ctx)
 	}
 	return &k.pool.affinity
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -203,7 +204,7 @@ func (w *write) tryNewID(ctx context.Context) bool {
 
 // labeled returns the context for w's next copy.
 func (w *write) labeled(ctx context.Context) context.Context {
-	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt)
+	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt || w.id == unappliableID && w.loop.retrier.strays.Load())
 	if w.given && !w.inDoubt { // it has its caller's mark
 		return ctx
 	}
@@ -270,6 +271,9 @@ func (w *write) label() string {
 func (w *write) noteFailure(ctx context.Context, err error) bool {
 	r := w.loop.retrier
 	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != unappliableID
+	if errors.Is(err, extension.ErrOtherMember) {
+		setFlag(&r.strays)
+	}
 	switch {
 	case !w.inDoubt && !w.given && unusableID(err):
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
@@ -396,8 +400,8 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 
 // recentRevision returns one that will do for a new id of ctx's caller, if it has seen one.
 func (r *Retrier) recentRevision(ctx context.Context) (revision int64, ok bool) {
-	seen := r.seenBy(ctx).Load()
-	if seen == nil || time.Since(seen.at) >= sightingAgeMax || !r.accepted.has(TokenOf(ctx)) {
+	seen, token := r.seenBy(ctx).Load(), TokenOf(ctx)
+	if seen == nil || time.Since(seen.at) >= sightingAgeMax || !r.accepted.has(token) || token != "" && r.strays.Load() {
 		return 0, false
 	}
 	return seen.revision, true

@@ -6,11 +6,17 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cairn-kv/cairn/internal/base/incoming"
 )
 
 // AddresseeKey is the metadata that has a call's Addressee.
 const AddresseeKey = "cairn-for"
+
+// ErrOtherMember turns away a write's sole copy that is meant for another member. The balancer may have given it to that one too.
+var ErrOtherMember = status.Error(codes.Unavailable, "cairn: a balancer has brought a write that is meant for another node")
 
 // An Addressee is the node that a call is meant for, by the view on its connection. A balancer that ends HTTP/2 can take it to another.
 type Addressee struct {

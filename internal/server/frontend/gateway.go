@@ -28,6 +28,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
@@ -102,6 +103,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 			w, finish = workarounds.For(r.UserAgent()).AdaptJSONWatch(w, r)
 			defer finish()
 		}
+		r.Header.Set(runtime.MetadataHeaderPrefix+callerKey, c.RemoteAddr().String())
 		if c.refusal != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)
 			return
@@ -123,6 +125,14 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		}
 		mux.ServeHTTP(w, r)
 	}), conn.Close, nil
+}
+
+// callerKey is the metadata in which the gateway gives its client's address and port.
+const callerKey = "cairn-caller"
+
+// GatewayCaller tells apart the connections behind the calls that the gateway makes.
+func GatewayCaller(ctx context.Context) string {
+	return strings.Join(incoming.Values(ctx, callerKey), "")
 }
 
 // socketKey is the metadata by which the gateway names, in Frontend.sockets, the confirmClient of a Lock or a Campaign.

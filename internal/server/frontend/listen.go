@@ -76,7 +76,7 @@ func (s *Frontend) ServePipe(pipe net.Listener) {
 	var serving sync.WaitGroup
 	for conn, err := pipe.Accept(); err == nil; conn, err = pipe.Accept() {
 		socket := &grpcserver.Socket{Conn: conn}
-		serving.Go(func() { s.grpc.ServeConn(s.running, socket, socket) })
+		serving.Go(func() { s.grpc.ServeConn(s.options.ConnContext(s.running, conn), socket, socket) })
 	}
 	serving.Wait()
 }

@@ -64,7 +64,7 @@ func (v *views) current() *encodedView {
 	}
 }
 
-var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster or node")
+var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster")
 
 // checkAddressee turns away a call that is meant for another history. A write's sole copy is only for the very node that
 // it names: if a balancer gave it to two, one could apply it after the other had answered that it changed nothing.
@@ -85,7 +85,7 @@ func (v *views) checkAddressee(ctx context.Context) error {
 	}
 	if own.Self != to.Member {
 		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
-			return errMisdirected
+			return extension.ErrOtherMember
 		}
 	}
 	return nil

@@ -98,7 +98,7 @@ func TestNoOtherHistoryServesACallThatABalancerTakesToIt(t *testing.T) {
 }
 
 func TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded(t *testing.T) {
-	known.Bug(t, "calls-1", "request timed out")
+	t.Parallel()
 	node := populated(t)
 	own, other := serveAltered(t, node, func(*etcdapi.Cluster) {}), serveAltered(t, node, func(c *etcdapi.Cluster) { c.Self = 2 })
 	conn := connect(t, start(t, proxy.Config{Endpoints: []string{balance(t, own, func() string { return other })}}))
@@ -106,6 +106,26 @@ func TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded(t *te
 	must(t, errorOf(kv.Put(alice, &pb.PutRequest{Key: key})))
 	administer(t, node, setPasswordAgain(t))
 	if _, err := kv.Put(alice, &pb.PutRequest{Key: key}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Error(err)
+	}
+}
+
+// The balancer may also have given the copy that was turned away to the node that it was meant for.
+func TestAWriteWhoseTokenEndsOnceItHasStrayedIsNotToldToSignInAgain(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	own, other := serveAltered(t, node, func(*etcdapi.Cluster) {}), serveAltered(t, node, func(c *etcdapi.Cluster) { c.Self = 2 })
+	var callsLeft atomic.Int64
+	conn := connect(t, start(t, proxy.Config{Endpoints: []string{balance(t, own, func() string {
+		if callsLeft.Add(-1) == 0 {
+			administer(t, node, setPasswordAgain(t))
+		}
+		return other
+	})}}))
+	alice, kv := signIn(t, conn, "alice"), pb.NewKVClient(conn)
+	must(t, errorOf(kv.Put(alice, &pb.PutRequest{Key: key})))
+	callsLeft.Store(2) // the first tries the token
+	if _, err := kv.Put(alice, &pb.PutRequest{Key: key}); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 		t.Error(err)
 	}
 }

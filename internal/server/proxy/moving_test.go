@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A member is one of several servers of a node, with an id of its own.
@@ -59,7 +58,7 @@ func TestAStreamThatMovesPassesOverANodeWithoutRoomForItsWatches(t *testing.T) {
 }
 
 func TestAProxysJSONCallersAreSpreadOverTheNodes(t *testing.T) {
-	known.Bug(t, "clients-E5", "all went to one node")
+	t.Parallel()
 	node := apitest.NewNode(t)
 	var endpoints []string
 	for id := range uint64(3) {
@@ -68,8 +67,8 @@ func TestAProxysJSONCallersAreSpreadOverTheNodes(t *testing.T) {
 	}
 	address, browser := start(t, proxy.Config{Endpoints: endpoints}), &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	used := map[string]bool{}
-	for range 30 {
-		response, err := browser.Post("http://"+address+"/v3/kv/range", "", strings.NewReader(`{"key": "YQ=="}`))
+	for began := time.Now(); len(used) < len(endpoints) && time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+		response, err := browser.Post("http://"+address+"/v3/kv/range", "application/json", strings.NewReader(`{"key": "YQ=="}`))
 		must(t, err)
 		var body struct {
 			Header struct {
@@ -80,8 +79,8 @@ func TestAProxysJSONCallersAreSpreadOverTheNodes(t *testing.T) {
 		response.Body.Close()
 		used[body.Header.Member] = true
 	}
-	if len(used) == 1 {
-		t.Error("30 connections all went to one node")
+	if len(used) < len(endpoints) {
+		t.Error("the connections went only to", used)
 	}
 }
 

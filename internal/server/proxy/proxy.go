@@ -80,7 +80,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 		return nil, err
 	}
 
-	config.API.Logger, config.API.ConnContext, config.API.Repeatable = logger, noteConnection, failover.Repeatable
+	config.API.Logger, config.API.ConnContext, config.API.Repeatable = logger, connectionContext, failover.Repeatable
 	config.API.AdmitStrangers = config.InsecureListen
 	p.frontend = frontend.New(config.API, p.interceptUnary, p.interceptStream)
 	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
@@ -96,6 +96,14 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	}
 	logger.Info("listening", "clients", p.clients.Addr(), "endpoints", config.Endpoints)
 	return p, nil
+}
+
+// connectionContext is for a caller's socket, or for the pipe on which the gateway makes the calls of all its clients.
+func connectionContext(ctx context.Context, conn net.Conn) context.Context {
+	if _, direct := conn.RemoteAddr().(*net.TCPAddr); direct {
+		return noteConnection(ctx, conn)
+	}
+	return failover.WithAffinities(ctx, frontend.GatewayCaller)
 }
 
 func (p *Proxy) listen() (err error) {
