@@ -11,7 +11,7 @@
 | copies-5 | A start with the wrong key file deleted a log that had lost its manifest. | A wrong key counted as a lost spare. | The start fails. The spare has a checksum, which tells damage from that. |
 | copies-6 | An original that had been written over could be moved to a third store. | [The closing](bug-moves-10-a-closed-original-in-use.md) named no endpoint. | It does. |
 | copies-7 | Nodes stayed halted when their endpoint led home again. | They kept the marks of the copy's records. | Those records do not reach the protocol. |
-| copies-8 | A recovery named the old key first, and [no node started](bug-answers-4-a-restart-follows-an-edited-head.md). | It went by the order of its own file. | It goes by [the newest saved log or object](bug-later-3-a-recovery-during-a-change-of-key.md). |
+| copies-8 | A recovery named the old key first, and [no node started](bug-answers-4-a-restart-follows-an-edited-head.md). | It went by the order of its own file. | It [refuses such a file](bug-last-2-a-recovery-names-a-retired-key.md). |
 | copies-9 | Restores from the old and the new home had separate ledgers. | There was none to move. | A move makes one. |
 
 **Cost.** A cluster's first block of revisions gets its end at a move too.
@@ -19,7 +19,7 @@
 **Left.** A node that has halted at a copy still writes its record there. One that has read an exact clone's records stays halted until it is restarted.
 A recovered copy that was adopted by the very same URL looks like a prefix that was put back, so the nodes set their writes aside and join it.
 
-**Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryKeepsTheNewKeyFirstWhateverTheOrderOfItsFile`.
+**Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
 In internal/storage/archive/identity, `TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint` and the last two of closing_test.go.
 `TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` in internal/storage/wal. copies-3 was checked only with the tester's script.
 `TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node is marked.

@@ -1,11 +1,24 @@
-# last-2: after an old chunk is put back, a recovery names a retired key first (open)
+# last-2: After an old chunk was put back, a recovery named a retired key first
 
-**Found by** an independent test of [later-3's fix](bug-later-3-a-recovery-during-a-change-of-key.md), which caused it.
+**Found by** an independent test of [later-4's first fix](bug-later-3-a-recovery-during-a-change-of-key.md), which caused it.
 
-**How it shows.** A change of key has ended, and the file still has both keys. The nodes stop cleanly, the head is lost, and a chunk is put back from before the change. `cairn recover` succeeds, and every node refuses its head. Nothing is lost.
+**How it showed.** A change of key has ended, and the file still has both keys. The nodes stop cleanly, the head is lost, and a chunk is put back from before the change. `cairn recover` succeeded, and every node refused its head. Nothing was lost.
 
-**Cause.** With no saved log, the recovery takes the key of the object that was put last.
+**Cause.** Since [copies-8](bug-copies-holes-in-the-fixes-of-copies-and-keys.md) the recovery guessed the newest key from the objects, so as to forgive a file in the wrong order. Each guess overruled a file in the right one.
 
-**Left to try.** To prefer the file's first key if either that object or the furthest in the history is under it. The fix stays, since later-3 and later-4 needed no object to be put back.
+| what failed | why |
+|---|---|
+| the key of the object that is furthest in the history | A change rewrites that one last (later-4). |
+| the key of the object that was put last | So is whatever an operator puts back (last-2). |
 
-**Test.** `TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack` in internal/storage/archive is marked.
+**Fix.** The guessing is deleted. The file's order decides among the keys that the cluster has used, as in 13136ef0.
+A record's signature counts as a use of the file's first key. Without that a recovery early in a change undid it, and a node that had slept exited as it woke.
+
+For copies-8 a saved log states which keys its node has retired. The recovery refuses to go on under one of those, and changes nothing.
+
+**Weighed.** To pass over such a key: whoever can write to the bucket would then choose the key. To take the file's first key even if nobody has used it: a change would begin before every node has it.
+
+**Cost.** A recovery with a file in the wrong order must be run again. If no node has saved a log it is not refused, and the nodes then say which key they refuse: move the head out of the prefix, and recover with their file.
+
+**Tests.** `TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack` and `TestARecoveryGoesOnWithAChangeOfKeyOnlyIfSomeNodeHadBegunIt` in internal/storage/archive.
+`TestARecoveryRefusesAFileThatHasARetiredKeyFirst` in test/recovery replaces one that expected the guess. It requires the refusal, and then all that the other did.

@@ -388,14 +388,15 @@ func TestANodeThatStillHasTheOldKeySavesItsLogUnderAHeadFromBeforeTheChange(t *t
 	s.requireAllKept()
 }
 
-func TestARecoveryKeepsTheNewKeyFirstWhateverTheOrderOfItsFile(t *testing.T) {
+func TestARecoveryRefusesAFileThatHasARetiredKeyFirst(t *testing.T) {
 	t.Parallel()
 	keyFile := crypttest.File(t, "old")
 	s := newEncryptedScene(t, keyFile, 1, "--delete-grace", "1s")
 	n := s.Nodes()[0]
 	s.replaceHead(s.changeKey(keyFile))
 	s.requireNoStart(n, head.RolledBack)
-	s.recoverWith([]string{keyFlag, crypttest.File(t, "old", "new")})
+	s.requireKeyRefused(crypt.ErrWrongKey, []string{"recover", "--yes", keyFlag, crypttest.File(t, "old", "new")})
+	s.recover()
 	if h, err := s.Head(s.ctx); err != nil || h.Encryption[0] != crypttest.Ring(t, "new").Current() {
 		t.Fatalf("the head names the keys %v: %v", h.Encryption, err)
 	}

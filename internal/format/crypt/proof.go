@@ -1,6 +1,7 @@
 package crypt
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -33,6 +34,13 @@ func (r *Ring) Trusts(n head.Node) bool {
 	return r == nil || overlap(r.codes(ofRecord, addresses(n)), signature)
 }
 
+// SignedWhileUsing reports whether that key encrypted for the record's node, as it signed.
+func (r *Ring) SignedWhileUsing(n head.Node, id ID) bool {
+	k, err := r.find(id)
+	signature, _ := base64.StdEncoding.DecodeString(n.Signature)
+	return err == nil && bytes.HasPrefix(signature, k.appendCode(nil, ofRecord, addresses(n)))
+}
+
 func addresses(n head.Node) []byte {
 	return fmt.Appendf(nil, "%x %x %x %x", n.Seen.Cluster, n.Name, n.PeerAddress, n.ClientURL)
 }
@@ -43,12 +51,16 @@ func (r *Ring) codes(purpose string, message []byte) (codes []byte) {
 	ids := slices.Concat(r.needed, r.inFile)
 	for i, id := range ids {
 		if !slices.Contains(ids[:i], id) {
-			mac := hmac.New(sha256.New, r.known[id].Derive(purpose))
-			mac.Write(message)
-			codes = mac.Sum(codes)
+			codes = r.known[id].appendCode(codes, purpose, message)
 		}
 	}
 	return codes
+}
+
+func (k *Key) appendCode(codes []byte, purpose string, message []byte) []byte {
+	mac := hmac.New(sha256.New, k.Derive(purpose))
+	mac.Write(message)
+	return mac.Sum(codes)
 }
 
 func overlap(own, theirs []byte) bool {

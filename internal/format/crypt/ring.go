@@ -234,6 +234,9 @@ func (r *Ring) follow(h *head.Head) error {
 // Replaced returns the keys that have given way to another, for a later process to Recall.
 // It leaves out those that are still needed: a recovery may find no trace of a change that has not ended.
 func (r *Ring) Replaced() []ID {
+	if r == nil {
+		return nil
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(slices.Concat(r.replaced, r.recalled), func(id ID) bool { return slices.Contains(r.needed, id) })
@@ -249,7 +252,7 @@ func (r *Ring) Recall(replaced []ID, seen head.Mark) {
 }
 
 // Assume stands in for a head until there is one. Those of the file's keys that are among found count as needed, if any are.
-// The first that was found encrypts, whatever the file's order.
+// They keep the file's order: what is in a bucket cannot show which is the newest.
 func (r *Ring) Assume(found ...ID) {
 	if r == nil {
 		return
@@ -257,7 +260,6 @@ func (r *Ring) Assume(found ...ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if ids := slices.DeleteFunc(slices.Clone(r.inFile), func(id ID) bool { return !slices.Contains(found, id) }); len(ids) > 0 {
-		slices.SortFunc(ids, func(x, y ID) int { return slices.Index(found, x) - slices.Index(found, y) })
 		r.needed = ids
 	}
 }

@@ -25,6 +25,8 @@ type SavedLog struct {
 	By entry.Incarnation `json:"by,string,omitempty"`
 	// Partial says that it is only a piece of a damaged log. If it has entries, only the index of Base is known.
 	Partial bool `json:"partial,omitempty"`
+	// Retired are the encryption keys that the node has seen the cluster give up.
+	Retired []KeyID `json:"retired_keys,omitempty"`
 }
 
 // Encode returns the description's stored form.

@@ -6,19 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file finds out whether encryption keys go with a bucket whose head cannot tell.
 
 // FindKeys stands in for a lost head, which would have named the cluster's keys. It returns those of the
-// file's that some object is under, or that an older head has. One that the file lacks shows when its objects are read.
+// file's that some object is under, or that an older head has, in the file's order.
+// One that the file lacks shows when its objects are read.
 func (a *Archive) FindKeys(ctx context.Context, cluster uint64, older head.Manifest) ([]crypt.ID, error) {
 	if a.opts.Keys == nil {
 		return nil, nil
@@ -27,33 +26,19 @@ func (a *Archive) FindKeys(ctx context.Context, cluster uint64, older head.Manif
 	if err != nil {
 		return nil, err
 	}
-	logs, err := a.SavedLogs(ctx, cluster)
-	if err != nil {
-		return nil, err
-	}
-	// The present key goes first: that of a log whose node had seen the whole history, or else of the
-	// object that was put last. A change of key rewrites the oldest history first.
-	seen := map[string]head.Mark{}
-	for _, l := range logs {
-		seen[path.Clean(SavedLogName(l))] = l.Seen
-	}
-	var end uint64
-	for _, o := range objects {
-		name, _ := objname.Parse(o.Name) // which is zero for a log's
-		end = max(end, uint64(name.Last))
-	}
-	ages := map[string][]uint64{}
-	for _, o := range objects {
-		ages[o.Name] = []uint64{end, 0, uint64(o.Modified.UnixMilli())}
-		if k, isLog := seen[path.Dir(o.Name)]; isLog {
-			ages[o.Name] = []uint64{uint64(k.Tip.Index), k.Counter}
-		}
-	}
-	slices.SortFunc(objects, func(x, y bucket.Object) int { return slices.Compare(ages[y.Name], ages[x.Name]) })
 	found, err := collect(ctx, a, objects, func(ctx context.Context, o bucket.Object) (crypt.ID, error) {
 		start, err := a.startOf(ctx, o)
 		return firstKey(start), err
 	})
+	if err != nil {
+		return nil, err
+	}
+	// Early in a change only the nodes' records show the new key.
+	records, err := a.CurrentNodes(ctx, cluster)
+	first := a.opts.Keys.Wanted()
+	if slices.ContainsFunc(records, func(n head.Node) bool { return a.opts.Keys.SignedWhileUsing(n, first) }) {
+		found = append(found, first)
+	}
 	a.opts.Keys.Assume(append(found, older.Encryption...)...)
 	return a.opts.Keys.Needed(), err
 }

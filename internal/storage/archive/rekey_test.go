@@ -16,7 +16,6 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -323,7 +322,6 @@ func TestARecoveryInTheMiddleOfARewriteKeepsTheNewKeyFirst(t *testing.T) {
 }
 
 func TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack(t *testing.T) {
-	known.Bug(t, "last-2", "the first key is")
 	l := newEncryptedLeader(t)
 	l.Write()
 	l.Flush()
@@ -336,5 +334,17 @@ func TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack(t *testing.T) {
 	rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "new", "old")})
 	if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); found[0] != l.Latest.Encryption[0] {
 		t.Errorf("the first key is %v, and not %v", found[0], l.Latest.Encryption[0])
+	}
+}
+
+func TestARecoveryGoesOnWithAChangeOfKeyOnlyIfSomeNodeHadBegunIt(t *testing.T) {
+	for _, named := range [][]string{{"old"}, {"new", "old"}} {
+		l := newEncryptedLeader(t)
+		nameKeys(l, named...)
+		Must(0, l.Archive.PutNode(l.Ctx, l.Opts.Keys.Sign(head.Node{Member: head.Member{Name: "a"}, Seen: l.Latest.Mark()})))
+		rebuilt := New(l.Bucket, Options{Keys: crypttest.Ring(t, "new", "old")})
+		if found := Must(rebuilt.FindKeys(l.Ctx, l.Latest.Cluster, head.Manifest{})); !slices.Equal(found, l.Latest.Encryption) {
+			t.Errorf("under %v the keys are %v, and not %v", named, found, l.Latest.Encryption)
+		}
 	}
 }

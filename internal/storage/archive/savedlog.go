@@ -76,6 +76,7 @@ func (a *Archive) hasLog(ctx context.Context, l head.SavedLog) (bool, error) {
 }
 
 func (a *Archive) putLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
+	l.Retired = a.opts.Keys.Replaced()
 	name := SavedLogName(l)
 	var p packer
 	p.begin(a.opts.Keys, name+savedEntries, 0)

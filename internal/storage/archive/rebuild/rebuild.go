@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -182,6 +183,9 @@ func Head(ctx context.Context, a *archive.Archive, r *Survivors, defaults head.H
 	if h.Encryption, err = a.FindKeys(ctx, r.Cluster, r.over.Manifest); err != nil {
 		return head.Head{}, err
 	}
+	if err := r.checkNotRetired(a.Options().Keys.Current()); err != nil {
+		return head.Head{}, err
+	}
 	if err := a.CopyHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", objname.Folder(objname.LogsPrefix, h.Cluster), h.Epoch)); err != nil {
 		return head.Head{}, err
 	}
@@ -189,6 +193,18 @@ func Head(ctx context.Context, a *archive.Archive, r *Survivors, defaults head.H
 		return head.Head{}, err
 	}
 	return putRecovered(ctx, a, h, r.over.ETag, r.state, r.Tail, r.highest)
+}
+
+// checkNotRetired fails if a node whose log is up to date would refuse a head under that key.
+// It chooses no other, since whoever can write to the bucket could then choose.
+func (r *Survivors) checkNotRetired(key crypt.ID) error {
+	for _, l := range r.Logs {
+		if l.Last.Compare(r.Manifest.Tip) >= 0 && slices.Contains(l.Retired, key) {
+			return fmt.Errorf("%w: by the order of --encryption-key-file the cluster would go on under the key whose id is %v, which node %s has retired, so nothing was changed. "+
+				"Give the nodes' own file, which has the present key first", crypt.ErrWrongKey, key, l.Node)
+		}
+	}
+	return nil
 }
 
 func sourceNames(objects []archive.DataObject, logs []head.SavedLog) (names []string) {
