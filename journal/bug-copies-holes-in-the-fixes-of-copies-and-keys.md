@@ -4,7 +4,7 @@
 
 | id | how it showed | cause | fix |
 |---|---|---|---|
-| copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | The node halts, unless the new identity lists its endpoint. To halt then too stopped a node that had slept while its own prefix was put back, adopted and rebuilt. |
+| copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | The node halts, unless the new identity lists its endpoint and is younger than its own last head. To halt then too stopped a node that had slept while its own prefix was put back, adopted and rebuilt. |
 | copies-2 | Beside nodes of 13136ef0, a new endpoint was never admitted. | They read no [applications](bug-moves-6-a-live-replica.md). | A record says whether its process does. Under a leader that does not, its put suffices, so a replica is then let in as it was. |
 | copies-3 | After a rollback to 13136ef0 and a change of key, the [spare key](bug-known-N5-one-bad-bit-dropped-the-backlog.md) stayed under the old one. | That release did not know the file. | It has a name that the release deletes. |
 | copies-4 | In a mixed cluster a lagging node's [last copy](bug-drills-1-the-last-copy-of-a-deposed-leader.md) had the highest number. | Only its name had an epoch. | **None.** The older name has no epoch to compare, so the manual says to compare revisions then. |
@@ -17,7 +17,12 @@
 **Cost.** A cluster's first block of revisions gets its end at a move too.
 
 **Left.** A node that has halted at a copy still writes its record there. One that has read an exact clone's records stays halted until it is restarted.
-A recovered copy that was adopted by the very same URL looks like a prefix that was put back, so the nodes set their writes aside and join it.
+
+**What is left of copies-1.** At first the endpoint alone decided, so nodes joined a drill's copy that had their own URL in another network. A head that was put after the adoption shows that the two existed side by side.
+That compares a leader's clock with a store's. If the leader's is ahead by more than it took to put a prefix back, a running node needs a restart.
+If the nodes have been without their bucket since before the adoption, two runs look alike to them: their own prefix was put back, adopted and recovered without them, or a copy was, and the name now leads there.
+In both an operator has given them up at their own URL. To halt whenever the new history lacks a confirmed write would stop the node of `TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther`, which is the first run.
+`TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage` is the second, and is marked.
 
 **Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
 In internal/storage/archive/identity, `TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint` and the last two of closing_test.go.

@@ -19,7 +19,7 @@ import (
 
 // An adoption is the head.Loss of a bucket that has another identity than this node.
 type adoption struct {
-	inPlace bool // it was adopted at this node's own endpoint, as a prefix that has been put back is
+	inPlace bool // it may be this node's own prefix, which has been put back
 }
 
 func (adoption) Unwrap() error { return head.Replaced }
@@ -41,10 +41,10 @@ func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.ident
 
 // checkIdentity returns an adoption if the bucket has another identity than this node.
 func (m *member) checkIdentity(ctx context.Context) error {
-	id, listed, err := identity.Stored(ctx, m.archive, m.peers.Cluster)
+	id, inPlace, err := identity.Stored(ctx, m.archive, m.head.Load())
 	if m.isOtherIdentity(id) {
 		m.otherHome.Store(id)
-		return adoption{inPlace: listed}
+		return adoption{inPlace}
 	}
 	return err
 }

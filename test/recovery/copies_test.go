@@ -59,7 +59,7 @@ func (s *scene) awaitMention(n *cluster.Node, text string) {
 
 func TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed(t *testing.T) {
 	t.Parallel()
-	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "recovered": "leads to a copy", "cloned": "leads to a clone"} {
+	for kind, complaint := range map[string]string{"adopted": "leads to a copy", "recovered": "leads to a copy", "recovered by the same URL": "leads to a copy", "cloned": "leads to a clone"} {
 		t.Run(kind, func(t *testing.T) {
 			s := visitACopy(t, kind, complaint)
 			if kind == "cloned" { // the next test does without that
@@ -79,6 +79,13 @@ func TestNodesThatHaveMetACloneGoOnAtHomeWithoutARestart(t *testing.T) {
 	s.requireAllKept()
 }
 
+const adoptedInAnOutage = "recovered by the same URL in an outage"
+
+func TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage(t *testing.T) {
+	known.SlowBug(t, "copies-1", "given up its own bucket")
+	visitACopy(t, adoptedInAnOutage, "leads to a copy")
+}
+
 // visitACopy leads a cluster that has a backlog to a copy that has got further, and then home.
 func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 	s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
@@ -88,17 +95,28 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 	}
 	onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
 	s.cloneInto(onCopy)
-	if kind != "cloned" {
+	open := func() {
+		if kind == "cloned" {
+			onCopy.setEndpoints() // which lets a node start, as it would by the very same URL
+			return
+		}
 		s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
-	} else {
-		onCopy.forgetEndpoints()
+		if strings.Contains(kind, "by the same URL") {
+			onCopy.setEndpoints(s, onCopy)
+		}
+		if strings.Contains(kind, "recovered") {
+			onCopy.replaceHead(nil)
+			onCopy.recover()
+		}
 	}
-	if kind == "recovered" {
-		onCopy.replaceHead(nil)
-		onCopy.recover()
+	if kind != adoptedInAnOutage {
+		open()
 	}
 	s.startAll()
 	reconnect := s.cutFromBucket()
+	if kind == adoptedInAnOutage {
+		open()
+	}
 	for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
 		s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
 	}
@@ -123,21 +141,37 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 
 	leadTo(onCopy)
 	for _, n := range s.Nodes() {
-		s.awaitMention(n, complaint)
+		s.must(cluster.Await(s.ctx, n.Name+" to refuse the copy", func(context.Context) error {
+			if strings.Contains(n.Log(), "starting over") {
+				t.Fatal(n.Name, "has given up its own bucket for the copy")
+			}
+			return mustMention(n.Log(), complaint)
+		}))
 	}
 	leadTo(s)
 	reconnect()
 	return s
 }
 
-// forgetEndpoints lets a node start on a clone, as it would by the very same URL.
-func (s *lossScene) forgetEndpoints() {
+// setEndpoints makes s's identity list the endpoints of those stores.
+func (s *lossScene) setEndpoints(stores ...*lossScene) {
+	name, id := s.readIdentity()
+	id.Endpoints = nil
+	for _, store := range stores {
+		_, other := store.readIdentity()
+		id.Endpoints = append(id.Endpoints, other.Endpoints...)
+	}
+	s.upload(map[string][]byte{name: id.Encode()})
+}
+
+func (s *lossScene) readIdentity() (name string, _ head.Identity) {
 	for name, data := range s.download() {
 		if id, err := head.DecodeIdentity(data); err == nil && strings.HasPrefix(name, "identity/") {
-			id.Endpoints = nil
-			s.upload(map[string][]byte{name: id.Encode()})
+			return name, id
 		}
 	}
+	s.t.Fatal("the bucket has no identity")
+	return "", head.Identity{}
 }
 
 func TestANodeJoinsByAnotherNameOfTheStoreAndNotAtAReplicaOfIt(t *testing.T) {

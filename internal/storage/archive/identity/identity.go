@@ -58,13 +58,14 @@ func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, erro
 }
 
 // Stored returns the identity that the bucket has, whether or not it holds there. It is 0 if that is missing or damaged.
-// It also reports whether that lists a's endpoint.
-func Stored(ctx context.Context, a *archive.Archive, cluster uint64) (id uint64, listed bool, _ error) {
-	s, err := getIdentity(ctx, a, cluster)
+// It also reports whether that may have been adopted in the place of the bucket which had the head last:
+// it lists a's endpoint, and that bucket is not known to have gone on beside it.
+func Stored(ctx context.Context, a *archive.Archive, last *head.Head) (id uint64, inPlace bool, _ error) {
+	s, err := getIdentity(ctx, a, last.Cluster)
 	if errors.Is(err, ErrCopy) {
 		return 0, false, nil
 	}
-	return s.ID, s.knows(a), err
+	return s.ID, s.knows(a) && last.Written <= s.Modified, err
 }
 
 // Ensure is Read, but gives one to a cluster that has never had any. The caller vouches for its endpoint, which is noted.
