@@ -7,6 +7,8 @@ import "fmt"
 type Identity struct {
 	// ID is random, and never 0. Clients tell a cluster from an adopted copy by it.
 	ID uint64 `json:"id,string"`
+	// Former are the IDs of the homes from which the cluster has moved whole, oldest first.
+	Former []uint64 `json:"former,omitempty"`
 	// Location is the bucket's URL without its parameters, and so without the endpoint.
 	Location string `json:"location"`
 	// Anchor names an object that is written once, and Modified is the Unix time in milliseconds that a listing shows for it.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -29,11 +30,11 @@ func (c *Copier) checkLineage(ctx context.Context, h *head.Head) error {
 		return c.part(ctx, ErrDiverged)
 	}
 	// A prefix that was put back is a copy until it is adopted, and then has another identity.
-	id, err := identity.Read(ctx, c.source, h.Cluster)
+	ids, err := identity.Lineage(ctx, c.source, h.Cluster)
 	if errors.Is(err, identity.ErrCopy) {
 		return errors.Join(err, ErrDiverged)
 	}
-	if err == nil && c.identity != 0 && id != c.identity {
+	if err == nil && c.identity != 0 && !slices.Contains(ids, c.identity) {
 		return ErrDiverged
 	}
 	return err

@@ -379,3 +379,28 @@ func TestAFollowingCopierBeginsAgainInADestinationThatWasEmptied(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupGoesOnAfterAGapOnlyIfTheSourceHasMovedWhole(t *testing.T) {
+	for _, want := range []error{nil, ErrDiverged} {
+		w := newWorld(t)
+		w.newIdentity()
+		w.write(2)
+		w.backUp()
+		former := must(identity.Lineage(t.Context(), archive.New(w.source, w.opts), w.head.Cluster))
+		w.dropHistory()
+		if w.newIdentity(); want == nil {
+			name := objname.Folder(objname.IdentityPrefix, w.head.Cluster) + "record"
+			data, _, _ := w.source.Get(t.Context(), name)
+			moved := must(head.DecodeIdentity(data))
+			moved.Former = former
+			must(w.source.Put(t.Context(), name, moved.Encode(), bucket.Condition{}))
+		}
+		c, err := w.newCopier(w.target)
+		if err == nil {
+			err = c.Once(t.Context())
+		}
+		if !errors.Is(err, want) {
+			t.Errorf("got %v, and not %v", err, want)
+		}
+	}
+}

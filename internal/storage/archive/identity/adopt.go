@@ -101,18 +101,19 @@ func Adopt(ctx context.Context, a *archive.Archive, o AdoptOptions) (Adoption, e
 	if !done.Adopted {
 		return done, nil
 	}
-	if done.Closed == "" {
-		if err := checkAtRest(ctx, a, v); err != nil {
-			return Adoption{}, err
-		}
-		if err := o.Verify(); err != nil {
-			return Adoption{}, err
-		}
-		if err := revisions.Reclaim(ctx, a, func(url string) bool { return locationOf(url) == s.move().To }); err != nil {
-			return Adoption{}, err
-		}
+	if done.Closed != "" {
+		return done, c.makeHome(ctx, from.lineage())
 	}
-	return done, c.makeHome(ctx)
+	if err := checkAtRest(ctx, a, v); err != nil {
+		return Adoption{}, err
+	}
+	if err := o.Verify(); err != nil {
+		return Adoption{}, err
+	}
+	if err := revisions.Reclaim(ctx, a, func(url string) bool { return locationOf(url) == s.move().To }); err != nil {
+		return Adoption{}, err
+	}
+	return done, c.makeHome(ctx, nil)
 }
 
 // home returns the location of the cluster's home, as far as c tells, or "".
@@ -167,7 +168,7 @@ func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, erro
 
 // makeHome gives c a new identity, and opens its head if that was closed. Each put is over what was read
 // before the original was closed, so it fails if c has been closed for that original since.
-func (c *adoptee) makeHome(ctx context.Context) error {
+func (c *adoptee) makeHome(ctx context.Context, former []uint64) error {
 	if h := c.head.Head; h.Moved != (head.Move{}) {
 		h.Counter, h.Moved = h.Counter+1, head.Move{}
 		if err := putHead(ctx, c.Archive, &h, c.head.ETag); err != nil {
@@ -175,7 +176,7 @@ func (c *adoptee) makeHome(ctx context.Context) error {
 		}
 		c.identity.head = h
 	}
-	if err := putIdentity(ctx, c.Archive, c.head.Cluster, head.Identity{ID: newIdentity()}, c.identity); err != nil {
+	if err := putIdentity(ctx, c.Archive, c.head.Cluster, head.Identity{ID: newIdentity(), Former: former}, c.identity); err != nil {
 		return err
 	}
 	_, err := Read(ctx, c.Archive, c.head.Cluster)

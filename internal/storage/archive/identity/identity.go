@@ -57,6 +57,12 @@ func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, erro
 	return s.ID, err
 }
 
+// Lineage is Read, but also returns the identities from which the cluster has come by moves that lost nothing.
+func Lineage(ctx context.Context, a *archive.Archive, cluster uint64) ([]uint64, error) {
+	s, err := readIdentity(ctx, a, cluster)
+	return append(s.Former, s.ID), err
+}
+
 // Stored returns the identity that the bucket has, whether or not it holds there. It is 0 if that is missing or damaged.
 // It also reports whether that may have been adopted in the place of the bucket which had the head last:
 // it lists a's endpoint, and that bucket is not known to have gone on beside it.
@@ -92,7 +98,7 @@ func Ensure(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, er
 func Mend(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	s, err := readIdentity(ctx, a, cluster)
 	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) || err == nil && s.ID == 0 {
-		return putIdentity(ctx, a, cluster, head.Identity{ID: id, Endpoints: s.Endpoints, Since: s.Since}, s)
+		return putIdentity(ctx, a, cluster, head.Identity{ID: id, Former: s.Former, Endpoints: s.Endpoints, Since: s.Since}, s)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -29,6 +30,7 @@ type original struct {
 	isAdoptee bool // it is the same bucket, and the rest is not read
 	head      head.Version
 	identity  storedIdentity
+	wasHome   bool // its identity held there
 }
 
 // openOriginal returns an error unless the bucket at url is c itself, its cluster's home, or closed.
@@ -55,6 +57,7 @@ func (c *adoptee) openOriginal(ctx context.Context, url string) (_ *original, er
 		return o, err
 	}
 	o.identity, err = readIdentity(ctx, o.Archive, c.head.Cluster)
+	o.wasHome = err == nil
 	// A home whose identity was rewritten, or an adoption that was interrupted, may leave it looking like a copy.
 	if errors.Is(err, ErrMoved) || errors.Is(err, ErrCopy) && c.isHome(o) {
 		err = nil
@@ -83,10 +86,12 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	case theirs.Revision > ours.Revision || theirs.Index > ours.Index:
 		return "", fmt.Errorf("it has reached %v and the copy only %v, so %w", theirs, ours, ErrOriginalInUse)
 	}
+	check := o.checkNoBranch
 	if adopting {
-		if err := o.compare(ctx, c); err != nil {
-			return "", err
-		}
+		check = o.compare
+	}
+	if err := check(ctx, c); err != nil {
+		return "", err
 	}
 	closed := o.head.Head
 	closed.Moved = move
@@ -102,6 +107,40 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 		return "", err
 	}
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)
+}
+
+// checkNoBranch is for a c that is a home already, and may have got further than o by other writes.
+func (o *original) checkNoBranch(ctx context.Context, c *adoptee) error {
+	if o.head.Tip == c.head.Tip || o.head.Moved != (head.Move{}) {
+		return nil
+	}
+	switch kinship, err := c.Kinship(ctx, c.head.Manifest, o.head.Tip); {
+	case kinship == archive.OnHistory, err != nil && !errors.As(err, new(crypt.Mismatch)):
+		return err
+	case kinship == archive.OffHistory:
+		return fmt.Errorf("a node has gone on there through revision %d, with entries that the new home lacks, so %w", o.head.Tip.Revision, ErrOriginalInUse)
+	case o.identity.MovedTo == "":
+		c.Options().Logger.Warn("the new home's history cannot show whether it has the original's last writes", "revision", o.head.Tip.Revision)
+		return nil
+	}
+	// An earlier release compared the tips as it closed the identity, and left the head open.
+	closed, err := modified(ctx, o.Archive, identityName(o.head.Cluster))
+	if err != nil {
+		return err
+	}
+	put, err := modified(ctx, o.Archive, objname.Head)
+	if put.After(closed) {
+		return fmt.Errorf("a node has run there since the move, and the new home is not shown to have its revision %d, so %w", o.head.Tip.Revision, ErrOriginalInUse)
+	}
+	return err
+}
+
+// lineage returns the identities that a whole copy of o goes on from. One that may have been put back has none to give.
+func (o *original) lineage() []uint64 {
+	if !o.wasHome {
+		return nil
+	}
+	return append(o.identity.Former, o.identity.ID)
 }
 
 // leadsTo reports whether m names a. One that an earlier release wrote has no attempt, and no endpoint.
