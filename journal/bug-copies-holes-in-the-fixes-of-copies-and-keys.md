@@ -5,7 +5,7 @@
 | id | how it showed | cause | fix |
 |---|---|---|---|
 | copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | The node halts, unless the new identity lists its endpoint and is younger than its own last head. To halt then too stopped a node that had slept while its own prefix was put back, adopted and rebuilt. |
-| copies-2 | Beside nodes of 13136ef0, a new endpoint was never admitted. | They read no [applications](bug-moves-6-a-live-replica.md). | A record says whether its process does. Under a leader that does not, its put suffices, so a replica is then let in as it was. |
+| copies-2 | Beside nodes of 13136ef0, a new endpoint was never admitted. | They read no [applications](bug-moves-6-a-live-replica.md). | A record says whether its process does. A leader that does not is called instead: it answers only once it has read the caller's key in its own store. At first its put of the head sufficed, but that reaches a replica too, and two clients then won one compare-and-set. |
 | copies-3 | After a rollback to 13136ef0 and a change of key, the [spare key](bug-known-N5-one-bad-bit-dropped-the-backlog.md) stayed under the old one. | That release did not know the file. | It has a name that the release deletes. |
 | copies-4 | In a mixed cluster a lagging node's [last copy](bug-drills-1-the-last-copy-of-a-deposed-leader.md) had the highest number. | Only its name had an epoch. | **None.** The older name has no epoch to compare, so the manual says to compare revisions then. |
 | copies-5 | A start with the wrong key file deleted a log that had lost its manifest. | A wrong key counted as a lost spare. | The start fails. The spare has a checksum, which tells damage from that. |
@@ -25,6 +25,6 @@ In both an operator has given them up at their own URL. To halt whenever the new
 `TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage` is the second, and is marked.
 
 **Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
-In internal/storage/archive/identity, `TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint` and the last two of closing_test.go.
-`TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` in internal/storage/wal. copies-3 was checked only with the tester's script.
+In internal/storage/archive/identity, `TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts` and the last two of closing_test.go.
+`TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` in internal/storage/wal. copies-3 was checked only with the tester's script.
 `TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node is marked.

@@ -10,9 +10,12 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -54,7 +57,28 @@ func (p *deps) admit(ctx context.Context, before *head.Head, marks []head.Mark) 
 	if slices.ContainsFunc(marks, func(k head.Mark) bool { return k.Cluster == before.Cluster }) {
 		name = p.Name
 	}
-	return identity.Admit(ctx, p.archive, before, name)
+	return identity.Admit(ctx, p.archive, before, name, p.greet)
+}
+
+// greet is an identity.Greeting. A node of any release answers a call only once it has read the caller's key in its own bucket.
+// The key is published under the one name that counts as no node's, so this node's own record stays as it is.
+func (p *deps) greet(ctx context.Context, running head.Node) bool {
+	credentials, err := transport.NewCredentials(p.PeerTLS, p.logger)
+	if err != nil {
+		return false
+	}
+	cluster, self := running.Seen.Cluster, head.Member{Name: head.Visitor, Incarnation: entry.Incarnation(randomID())}
+	err = p.archive.PutNode(ctx, head.Node{Member: self, PeerKey: credentials.Fingerprint(), Seen: head.Mark{Cluster: cluster}, Left: true})
+	defer p.bucket.Delete(ctx, objname.Node(cluster, self.Name)) // one that stays does no harm
+	if err == nil {
+		lookup := func(context.Context, string) (head.Node, error) { return running, nil }
+		caller := transport.Config{Self: transport.Identity{Member: self}, Cluster: cluster, Credentials: credentials, Keys: p.keys, Lookup: lookup}
+		_, err = transport.CallOnce(ctx, caller, transport.Acquaintance{Identity: transport.Identity{Member: running.Member, Address: running.PeerAddress}}, nil)
+	}
+	if err != nil {
+		p.logger.Debug("the leader has not shown that this endpoint leads to its store", "error", err)
+	}
+	return err == nil
 }
 
 // awaitAdoption returns once the bucket no longer says that it is a copy with the head v.

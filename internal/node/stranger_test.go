@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -21,5 +26,27 @@ func TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica(t *testing.T) {
 			t.Errorf("got %d records, not %d: %v, %v", len(records), want, failure, err)
 		}
 		_, failure = m.bucket.Put(t.Context(), objname.Folder(objname.IdentityPrefix, h.Cluster)+"record", other.Encode(), bucket.Condition{})
+	}
+}
+
+func TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting(t *testing.T) {
+	m := joinAlone(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { m.run(ctx) })
+	var record head.Node
+	for record.PeerKey == "" && wait.Sleep(ctx, tickInterval) == nil {
+		record, _ = m.archive.ReadNode(ctx, m.head.Load().Cluster, m.Name)
+	}
+	for _, store := range []bucket.Bucket{m.bucket.(*memory.Bucket).Clone(), m.bucket} {
+		p := &deps{logger: m.logger, bucket: store, archive: archive.New(store, archive.Options{})}
+		if answered := p.greet(ctx, record); answered != (store == m.bucket) {
+			t.Errorf("it was answered: %t", answered)
+		}
+		if records, err := store.List(ctx, objname.NodesPrefix); len(records) != 1 {
+			t.Errorf("the records are %v: %v", records, err)
+		}
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// Visitor is the name of a record that `cairn recover` left in buckets of format 10. No node can have it.
+// Visitor is the name of a record by which a process greets a node. No node can have it.
+// `cairn recover` left one in buckets of format 10.
 const Visitor = "_recovery"
 
 // A Node is the record at nodes/<cluster>/<name>, written only by that node. It is

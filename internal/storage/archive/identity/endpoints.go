@@ -20,14 +20,17 @@ const endpointsMax = 64
 
 var errNewEndpoint error = notHome("this may be a clone of the cluster's store")
 
+// A Greeting reports whether that running node reads what the caller writes at its endpoint.
+type Greeting func(ctx context.Context, running head.Node) bool
+
 // Admit is Read for a node, which also gets ErrCopy at an endpoint that is not shown to lead to the cluster's own store.
 // before is the first head that it read there. node is its name if its disk is this cluster's, and otherwise empty.
-func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node string) (uint64, error) {
+func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node string, greet Greeting) (uint64, error) {
 	s, err := readIdentity(ctx, a, before.Cluster)
 	switch {
 	case err != nil || s.ID == 0 || s.knows(a):
 		return s.ID, err
-	case s.takesAnyEndpoint() || isLedByEarlierRelease(ctx, a, &s.head, before):
+	case s.takesAnyEndpoint() || sharesStoreWithEarlierRelease(ctx, a, &s.head, greet):
 		return Ensure(ctx, a, before.Cluster)
 	}
 	if !s.head.Released {
@@ -61,13 +64,13 @@ func mayBeNeeded(ctx context.Context, a *archive.Archive, h *head.Head, node str
 	return !record.Left || record.Holds.Index > h.Tip.Index || h.Voters.Names(node), err
 }
 
-// isLedByEarlierRelease reports whether a leader that admits nobody has put h since before. That must then do.
-func isLedByEarlierRelease(ctx context.Context, a *archive.Archive, h, before *head.Head) bool {
-	if h.Released || h.Counter <= before.Counter {
+// sharesStoreWithEarlierRelease greets h's leader, if that is one which reads no applications.
+func sharesStoreWithEarlierRelease(ctx context.Context, a *archive.Archive, h *head.Head, greet Greeting) bool {
+	if h.Released {
 		return false
 	}
 	record, err := a.ReadNode(ctx, h.Cluster, h.Holder.Name)
-	return err == nil && record.Member == h.Holder && !record.Admits
+	return err == nil && record.Member == h.Holder && !record.Admits && greet(ctx, record)
 }
 
 // passedOver reports whether a leader put h so long after before that it would have seen an application, had it been in its own store.

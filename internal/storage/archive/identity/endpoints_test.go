@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ import (
 
 const aliasURL = "s3://bucket/prod?endpoint=http://localhost:9000"
 
+func unanswered(context.Context, head.Node) bool { return false }
+
 // admits reports whether a node starts at a, if meanwhile happens between its two reads of the head.
 func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) bool {
 	t.Helper()
@@ -22,7 +25,7 @@ func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) boo
 	for _, change := range meanwhile {
 		amend(a, change)
 	}
-	_, err := Admit(t.Context(), a, &before.Head, "")
+	_, err := Admit(t.Context(), a, &before.Head, "", unanswered)
 	if err != nil && !errors.Is(err, ErrCopy) {
 		t.Fatal(err)
 	}
@@ -113,7 +116,7 @@ func TestANodeWhoseDiskMayBeNeededIsAdmittedThoughNobodyLeads(t *testing.T) {
 		if admits(t, a) {
 			t.Errorf("%s, and is admitted without its disk", name)
 		}
-		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), "a"); (err == nil) != c.needed {
+		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), "a", unanswered); (err == nil) != c.needed {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -128,7 +131,7 @@ func TestANodeThatHasCrashedIsNotAdmittedAtACloneOfAClusterThatHasStoppedSince(t
 	amend(original, release)
 	clone := openAt(h.store.Clone(), elsewhereURL)
 	for _, node := range []string{"b", "one with no record"} {
-		if _, err := Admit(t.Context(), clone, new(Must(clone.CurrentHead(t.Context())).Head), node); !errors.Is(err, ErrCopy) {
+		if _, err := Admit(t.Context(), clone, new(Must(clone.CurrentHead(t.Context())).Head), node, unanswered); !errors.Is(err, ErrCopy) {
 			t.Errorf("%s: %v", node, err)
 		}
 	}
@@ -141,19 +144,22 @@ func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
 	amend(original, lead)
 	before := Must(original.CurrentHead(t.Context()))
 	amend(original, lead)
-	if _, err := Admit(t.Context(), openAt(h.store.Clone(), elsewhereURL), &before.Head, ""); err == nil {
+	if _, err := Admit(t.Context(), openAt(h.store.Clone(), elsewhereURL), &before.Head, "", unanswered); err == nil {
 		t.Error("it is admitted")
 	}
 }
 
-func TestThePutOfALeaderThatAdmitsNobodyShowsANewEndpoint(t *testing.T) {
-	for _, leaderAdmits := range []bool{false, true} {
+func TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts(t *testing.T) {
+	for _, c := range []struct{ admits, answers bool }{{false, false}, {false, true}, {true, true}} {
 		h := newHome(t)
 		a := openAt(h.store, aliasURL)
 		amend(a, lead)
-		h.check(a.PutNode(t.Context(), head.Node{Member: Must(a.CurrentHead(t.Context())).Holder, Admits: leaderAdmits, Seen: head.Mark{Cluster: homeCluster}}))
-		if admits(t, a) || admits(t, a, lead) == leaderAdmits {
-			t.Errorf("wrong under a leader that admits others: %t", leaderAdmits)
+		before := Must(a.CurrentHead(t.Context())).Head
+		h.check(a.PutNode(t.Context(), head.Node{Member: before.Holder, Admits: c.admits, Seen: head.Mark{Cluster: homeCluster}}))
+		amend(a, lead)
+		_, err := Admit(t.Context(), a, &before, "", func(context.Context, head.Node) bool { return c.answers })
+		if (err == nil) != (c.answers && !c.admits) {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }
