@@ -7,7 +7,7 @@
 | copies-1 | Running nodes joined a copy that had been adopted and recovered. | A recovered head was [not checked](bug-outages-P1-a-start-on-a-copy-deleted-the-backlog.md), and a node that starts over takes any identity. | The node halts, unless the new identity lists its endpoint and is younger than its own last head. To halt then too stopped a node that had slept while its own prefix was put back, adopted and rebuilt. |
 | copies-2 | Beside nodes of 13136ef0, a new endpoint was never admitted. | They read no [applications](bug-moves-6-a-live-replica.md). | A record says whether its process does. A leader that does not is called instead: it answers only once it has read the caller's key in its own store. At first its put of the head sufficed, but that reaches a replica too, and two clients then won one compare-and-set. |
 | copies-3 | After a rollback to 13136ef0 and a change of key, the [spare key](bug-known-N5-one-bad-bit-dropped-the-backlog.md) stayed under the old one. | That release did not know the file. | It has a name that the release deletes. |
-| copies-4 | In a mixed cluster a lagging node's [last copy](bug-drills-1-the-last-copy-of-a-deposed-leader.md) had the highest number. | Only its name had an epoch. | **None.** The older name has no epoch to compare, so the manual says to compare revisions then. |
+| copies-4 | In a mixed cluster a lagging node's [last copy](bug-drills-1-the-last-copy-of-a-deposed-leader.md) had the highest number. | Only its name had an epoch. | Beside a leader or a voter of 13136ef0, a node numbers its file as they do, by the last revision that it has shown. |
 | copies-5 | A start with the wrong key file deleted a log that had lost its manifest. | A wrong key counted as a lost spare. | The start fails. The spare has a checksum, which tells damage from that. |
 | copies-6 | An original that had been written over could be moved to a third store. | [The closing](bug-moves-10-a-closed-original-in-use.md) named no endpoint. | It does. |
 | copies-7 | Nodes stayed halted when their endpoint led home again. | They kept the marks of the copy's records. | Those records do not reach the protocol. |
@@ -18,6 +18,8 @@
 
 **Left.** A node that has halted at a copy still writes its record there. One that has read an exact clone's records stays halted until it is restarted.
 
+**What is left of copies-4.** Until the upgrade ends the files rank as in 13136ef0, so if the leader saved none, the highest may lack its last writes. A node that was cut off before a rollback still writes the epoch.
+
 **What is left of copies-1.** At first the endpoint alone decided, so nodes joined a drill's copy that had their own URL in another network. A head that was put after the adoption shows that the two existed side by side.
 That compares a leader's clock with a store's. If the leader's is ahead by more than it took to put a prefix back, a running node needs a restart.
 If the nodes have been without their bucket since before the adoption, two runs look alike to them: their own prefix was put back, adopted and recovered without them, or a copy was, and the name now leads there.
@@ -27,4 +29,4 @@ In both an operator has given them up at their own URL. To halt whenever the new
 **Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
 In internal/storage/archive/identity, `TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts` and the last two of closing_test.go.
 `TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` in internal/storage/wal. copies-3 was checked only with the tester's script.
-`TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node is marked.
+`TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node.

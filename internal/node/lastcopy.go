@@ -137,11 +137,20 @@ func (m *member) bucketWasEmptied(ctx context.Context) bool {
 func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
 	// The leader may have confirmed entries that this node has yet to show.
 	var epoch entry.Epoch
-	state, unshown := m.wholeLog(func() bool { epoch = m.replica.Reach().Epoch; return true })
+	var mixed bool
+	state, unshown := m.wholeLog(func() bool {
+		epoch, mixed = m.replica.Reach().Epoch, m.roster.hasEarlierRelease(m.head.Load())
+		return true
+	})
 	if state == nil {
 		return doubt
 	}
-	path, err := m.writeLastCopy(ctx, epoch, state, unshown)
+	// The number ranks the file as a takeover would the log: a deposed leader may have more revisions than its successor has confirmed.
+	number := fmt.Sprintf("%d%016d", epoch, state.Revision())
+	if mixed { // it must compare with the numbers of that release
+		number = fmt.Sprint(m.history.Current().Revision())
+	}
+	path, err := m.writeLastCopy(ctx, number, state, unshown)
 	if err != nil {
 		doubt = fmt.Errorf("%w. It could not save its keys to the disk: %w", doubt, err)
 	} else {
@@ -153,12 +162,11 @@ func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
 	return doubt
 }
 
-// writeLastCopy saves a state as one of etcd's snapshot files. Its name ranks it as a takeover would its log,
-// by the epoch first: a deposed leader may have more revisions than its successor has confirmed.
-func (m *member) writeLastCopy(ctx context.Context, epoch entry.Epoch, state *store.State, unshown []entry.Record) (path string, err error) {
+// writeLastCopy saves a state as one of etcd's snapshot files.
+func (m *member) writeLastCopy(ctx context.Context, number string, state *store.State, unshown []entry.Record) (path string, err error) {
 	shown := m.history.Current()
 	defer m.history.Pin(shown)(shown.Keys())
-	path = filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d%016d.db", epoch, state.Revision()))
+	path = filepath.Join(m.DataDir, "last-copy-"+number+".db")
 	file, err := os.OpenFile(filepath.Join(m.DataDir, "last-copy.part"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return "", err

@@ -16,7 +16,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The leader has confirmed the write with this node's help, and has died before it could say so.
@@ -40,14 +39,13 @@ func TestADeposedLeadersLastCopyHasALowerNumberThanItsSuccessors(t *testing.T) {
 }
 
 func TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease(t *testing.T) {
-	known.Bug(t, "copies-4", "outranks")
-	if lagging := lastCopyOfLog(t, 1, 5, nil); numberOf(lagging) >= numberOf("last-copy-31.db") {
+	if lagging := lastCopyOfLog(t, 1, 5, nil, head.Node{Member: head.Member{Name: "lost", Incarnation: 1}}); numberOf(lagging) >= numberOf("last-copy-31.db") {
 		t.Error(lagging, "outranks it")
 	}
 }
 
 // lastCopyOfLog returns the file that a node saves whose log has writes that it has not shown, after so many takeovers.
-func lastCopyOfLog(t *testing.T, takeovers entry.Epoch, writes int, value []byte) string {
+func lastCopyOfLog(t *testing.T, takeovers entry.Epoch, writes int, value []byte, met ...head.Node) string {
 	m := joinAlone(t)
 	flushed, v, err := m.archive.Restore(t.Context(), nil)
 	if err != nil {
@@ -70,6 +68,9 @@ func lastCopyOfLog(t *testing.T, takeovers entry.Epoch, writes int, value []byte
 		t.Fatal(err)
 	}
 	m = r.(*member)
+	for _, record := range met {
+		m.roster.addRecord(record)
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
