@@ -79,3 +79,19 @@ func TestRestoresFromBothHomesShareALedgerThoughThereWasNoneAtTheMove(t *testing
 		t.Errorf("they got %v and %v, from two ledgers", first, second)
 	}
 }
+
+func TestACopyOfAClosedOriginalCanBeReadThoughItHasTheSameName(t *testing.T) {
+	h := newHome(t)
+	Must(adopt(h.withCopies().open(besideURL), AdoptOptions{}))
+	closed := Must(openAt(h.store, homeURL).CurrentHead(t.Context())).Head
+	for a, want := range map[*archive.Archive]error{
+		openAt(h.store, homeURL):                         ErrMoved,
+		openAt(h.store, aliasURL):                        ErrMoved,
+		openAt(h.copyTo(h.store.Clone(), ""), homeURL):   ErrMoved,
+		openAt(h.copyTo(h.newStore(), ""), elsewhereURL): nil,
+	} {
+		if err := CheckOpen(t.Context(), a, &closed); !errors.Is(err, want) {
+			t.Errorf("at %s: got %v, and not %v", a.Options().URL, err, want)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -48,6 +49,17 @@ func locationOf(bucketURL string) string {
 		return "" // no backend opens such a URL
 	}
 	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
+}
+
+// isAt reports whether a is at that location. A directory may have several paths.
+func isAt(a *archive.Archive, where string) bool {
+	stat := func(location string) (info os.FileInfo) {
+		if path, local := strings.CutPrefix(location, "file://"); local {
+			info, _ = os.Stat(path) // one that cannot be found is the same as no other
+		}
+		return info
+	}
+	return where == location(a) || os.SameFile(stat(location(a)), stat(where))
 }
 
 // Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy if the bucket is not its home.
@@ -138,17 +150,22 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 	if err != nil || s.ID == 0 {
 		return s, err
 	}
-	if s.Location != location(a) {
+	if !isAt(a, s.Location) {
 		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)
 	}
+	return s, s.checkAnchor(ctx, a)
+}
+
+// checkAnchor returns ErrCopy unless a has the very object that s names.
+func (s *storedIdentity) checkAnchor(ctx context.Context, a *archive.Archive) error {
 	switch modified, err := modified(ctx, a, s.Anchor); {
 	case errors.Is(err, bucket.ErrNotFound):
-		return s, fmt.Errorf("%w: %s is missing", ErrCopy, s.Anchor)
+		return fmt.Errorf("%w: %s is missing", ErrCopy, s.Anchor)
 	case err == nil && !sameTime(modified.UnixMilli(), s.Modified):
-		return s, fmt.Errorf("%w: %s was written at %s, but this store dates it %s", ErrCopy, s.Anchor,
+		return fmt.Errorf("%w: %s was written at %s, but this store dates it %s", ErrCopy, s.Anchor,
 			time.UnixMilli(s.Modified).UTC().Format(time.RFC3339Nano), modified.UTC().Format(time.RFC3339Nano))
 	default:
-		return s, err
+		return err
 	}
 }
 

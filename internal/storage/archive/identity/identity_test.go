@@ -3,6 +3,8 @@ package identity_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -238,6 +240,17 @@ func TestABucketIsItselfThoughOneEndpointListsWholeSeconds(t *testing.T) {
 		h.clock.Add(1000)
 		if _, err := Read(t.Context(), openAt(wholeSeconds{h.copyTo(h.newStore(), "")}, homeURL), homeCluster); !errors.Is(err, ErrCopy) {
 			t.Errorf("a copy from the next second: %v", err)
+		}
+	}
+}
+
+func TestADirectoryIsItselfThroughALink(t *testing.T) {
+	dir, link, store := t.TempDir(), filepath.Join(t.TempDir(), "link"), memory.New(time.Now)
+	Must(0, os.Symlink(dir, link))
+	Must(Ensure(t.Context(), openAt(store, "file://"+dir), homeCluster))
+	for path, want := range map[string]error{link: nil, t.TempDir(): ErrCopy} {
+		if _, err := Read(t.Context(), openAt(store, "file://"+path), homeCluster); !errors.Is(err, want) {
+			t.Errorf("at %s: got %v, and not %v", path, err, want)
 		}
 	}
 }
