@@ -33,9 +33,19 @@ func (a *Archive) DescribeChunksButOrphans(ctx context.Context, listed []Listed)
 	for _, r := range results {
 		chunks = append(chunks, r.chunk)
 	}
-	inOrder := slices.SortedFunc(slices.Values(chunks), func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
 	for i, r := range results {
-		if r.locked != nil && !isOrphan(listed[i].Name, inOrder) {
+		if r.locked == nil {
+			continue
+		}
+		// A put that outlasted its key came after those that took its place. A branch that a rollback has cut off came before them.
+		var earlier []head.Chunk
+		for j, c := range chunks {
+			if !listed[j].Modified.After(listed[i].Modified) {
+				earlier = append(earlier, c)
+			}
+		}
+		slices.SortFunc(earlier, func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
+		if !isOrphan(listed[i].Name, earlier) {
 			return nil, r.locked
 		}
 	}

@@ -348,3 +348,24 @@ func TestARecoveryGoesOnWithAChangeOfKeyOnlyIfSomeNodeHadBegunIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff(t *testing.T) {
+	l := newEncryptedLeader(t)
+	second := l.CopyBucket()
+	second.Opts.Keys = crypttest.Ring(t, "old")
+	second.Archive = second.Reader()
+	nameKeys(l, "new", "old")
+	l.Write()
+	l.Flush()
+	second.TakeOver()
+	second.Write()
+	second.Flush()
+	l.Now = l.Now.Add(time.Minute)
+	later := objname.Chunk(second.Latest.Chunks[len(second.Latest.Chunks)-1])
+	l.Replace(later, second.Contents(later))
+	l.Replace(objname.Head, nil)
+	l.Opts.Keys = crypttest.Ring(t, "old")
+	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); !errors.Is(err, crypt.ErrWrongKey) {
+		t.Errorf("got %v", err)
+	}
+}
