@@ -18,6 +18,10 @@
 
 **Left.** A node that has halted at a copy still writes its record there. One that has read an exact clone's records stays halted until it is restarted.
 
+**What failed for copies-7.** A clone's records have the cluster's own identity. So a node was made to read the head whenever a record told of a leader that it had not met, and to withhold such records while it refused that head.
+`TestNodesThatHaveMetACloneGoOnAtHomeWithoutARestart` then passed four runs of six. In one, the endpoint led home while a node read the clone's chunk, and the nodes took that for damage to their own bucket and were never ready.
+With that read kept apart, a clone's mark still reached a node in one run of five, by a way that was not found. The change was dropped: it withholds evidence of a second branch, and saves only a restart.
+
 **What is left of copies-4.** Until the upgrade ends the files rank as in 13136ef0, so if the leader saved none, the highest may lack its last writes. A node that was cut off before a rollback still writes the epoch.
 
 **What is left of copies-1.** At first the endpoint alone decided, so nodes joined a drill's copy that had their own URL in another network. A head that was put after the adoption shows that the two existed side by side.
@@ -28,5 +32,5 @@ In both an operator has given them up at their own URL. To halt whenever the new
 
 **Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
 In internal/storage/archive/identity, `TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts` and the last two of closing_test.go.
-`TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` in internal/storage/wal. copies-3 was checked only with the tester's script.
+`TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` and `TestAnEarlierReleaseLeavesNoFileUnderAKeyThatItRetires` in internal/storage/wal.
 `TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node.

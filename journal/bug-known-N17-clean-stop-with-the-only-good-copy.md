@@ -12,4 +12,7 @@
 
 **Left.** A node that is killed saves nothing, and rot can take a day to find while the cluster runs. Both need a snapshot on the local disk, or far more reading. `TestNodesThatAreKilledBeforeTheyNoticeDamageComeBackWithTheirKeys` is marked.
 
+Two ways to such a snapshot were weighed, and neither was built. A last copy that is written now and then lacks every later write, since the log is trimmed as the bucket takes it. To keep the newest snapshot and the chunks after it on each voter's disk would work.
+But every follower would download all that the leader uploads, and a disk that is large enough today could be too small.
+
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/crypt"
@@ -61,5 +63,25 @@ func TestALogOpensOnlyWithItsKeyWhichCanChangeAndIsOtherwiseLeftAsItIs(t *testin
 	requireRefusal(crypt.ErrWrongKey, "old")
 	if _, found, err := open(newOnly); err != nil || len(found.Entries) != 1 || found.Entries[0].Position != e.Position {
 		t.Fatalf("got %+v, %v", found, err)
+	}
+}
+
+// 13136ef0 puts only the manifest under a new key. As it opens a log, it deletes the numbered files that the manifest does not name.
+func TestAnEarlierReleaseLeavesNoFileUnderAKeyThatItRetires(t *testing.T) {
+	fs, keys := memfs.New(), crypttest.Ring(t, "old")
+	log, _, err := wal.Open(fs, dir, wal.Options{Node: "a", Incarnation: 1, SegmentBytes: 1 << 16, Keys: keys})
+	must(t, err)
+	must(t, errors.Join(log.Bind(7), log.Close()))
+	id, dealtWith := keys.Current(), regexp.MustCompile(`^(manifest|[0-9a-f]{16}\.witness)$`)
+	var wrapping int
+	for _, path := range files(t, fs) {
+		if data, _ := fs.ReadFile(path); bytes.Contains(data, id[:]) {
+			if wrapping++; !dealtWith.MatchString(filepath.Base(path)) {
+				t.Error(path, "would stay under the old key")
+			}
+		}
+	}
+	if wrapping != 2 {
+		t.Error(wrapping, "files have the key, and not the manifest and its spare")
 	}
 }
