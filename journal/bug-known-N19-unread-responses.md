@@ -1,11 +1,27 @@
-# known-N19: a client that writes and never reads gets others refused
+# known-N19: a client that wrote and never read got others refused
 
-**Open.** **Found by** a review of what earlier pages had left, here [835](835-trying-to-break-the-door-and-conditional-puts.md#what-is-left).
+**Found by** a review of what earlier pages had left, here [835](835-trying-to-break-the-door-and-conditional-puts.md#what-is-left).
 
-**How it shows.** An independent test under stress saw it once on real nodes: 12,180 puts of a client with 3,000 under way were refused. One repeat of its script served 412,471 and refused none. The door alone shows it every time.
+**How it showed.** An independent test under stress saw it once on real nodes: 12,180 puts of a client with 3,000 under way were refused. It repeats if the other client gives its streams no window at all.
 
-**Cause.** The door adds everyone's unsent responses to its queue, so it narrows for all. Each refusal of their owner then keeps it narrow.
+**Cause.** The door added everyone's unsent responses to its one queue, so it narrowed for all. Each refusal of their owner then kept it narrow.
 
-**Left to try.** Judge unsent responses for each account. That changes how every overload is met, and needs the overload benchmarks, so it was not tried.
+**Fix.** The common queue has only the writes under way. An account with unsent responses is also judged by a queue of its own, which is those writes and its responses, under the same rules.
+A refusal keeps narrow only the queue that caused it. The count of everyone's unsent responses is gone.
 
-**Test.** `TestAClientThatWritesAndNeverReadsGetsNoOtherRefused` in `internal/base/quota`.
+A real single node served 3,000 writers for 15 s, beside 2,000 puts a second from another address that were never read. Each row is one run of each build, on two shared cores.
+
+| | refused of the writers, before | after | refused of the 30,000 unread, before | after |
+|---|---|---|---|---|
+| values of 10 bytes | 5,419 | 0 | 15,276 | 15,267 |
+| 2,000 bytes | 11,321 | 0 | 16,965 | 17,199 |
+| 10 bytes, through a proxy | 0 | 0 | 13,573 | 12,855 |
+
+**Weighed.** One second queue for all who have unsent responses would still refuse an honest client with large ones. To judge an account's responses without the writes under way would double what a single client may pile up,
+and undo some of [760](760-the-queue-behind-the-door.md).
+
+**Cost.** Several accounts may each have up to 5,000 unsent responses before any is refused, where they shared that number. The overload benchmarks were not run again.
+
+**Left.** At a proxy an account is an address, so callers that share one are still judged together, whatever their tokens.
+
+**Test.** `TestAClientThatWritesAndNeverReadsGetsNoOtherRefused` in `internal/base/quota` was marked. It keeps its numbers, and has a second case, in which an overload has just passed.

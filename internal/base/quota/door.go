@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,30 +18,47 @@ import (
 // a disk or this process. It narrows when the leader turns writes away, or when a queue that is long and slow goes on
 // growing. So a burst waits its turn, as does what has piled up in a failover. See journal/670-a-door-for-overload.md.
 //
-// The zero Door is wide open. It is safe for concurrent use.
+// Writes that have left, and wait for their client to take the responses, are part of that client's queue and of no other's.
+// So the door can be narrow for one account alone.
+//
+// The zero Door is wide open. An Account may be used at only one. A Door is safe for concurrent use.
 type Door struct {
 	// Voterless, if not nil, reports whether each commit waits for the bucket. The door is then wide open: a long queue only shows that
 	// a put is slow, and a put takes all that waits. So a limit would lower the rate, and that the limit. The backlog bounds the queue.
 	Voterless func() bool
-	// Unsent, if not nil, returns how many writes have left the door, and wait for their clients to take the responses. They are part of
-	// the queue. But they take no place from others, or a client that has stopped would keep the door shut: give less room to their own.
-	Unsent func() int64
 
 	underWay atomic.Int64
-	limit    atomic.Int64 // on underWay, or 0 while the door is wide open
 	answered atomic.Int64 // since the last look
-	refused  atomic.Bool  // since then
+	common   gauge        // of underWay
+	own      sync.Map     // the set of the accounts that have a gauge
 
 	// Only look touches these.
-	looks    int
-	recent   [queueLooks]int64 // answered, at the last looks
-	shortest int64             // that the queue has been since it became too long, or 0
-	judgeAt  int               // the first look at which it may be found to grow
-	opensAt  int               // the look, unless more are refused
-	trialAt  int               // the look at which the next trial begins
-	least    int64             // that the limit may be
-	unsent   int64             // at the last look,
-	unsentAt int               // and the look at which that last changed
+	looks  int
+	recent [queueLooks]int64 // answered, at the last looks
+}
+
+// A gauge judges one queue, and limits it.
+type gauge struct {
+	limit   atomic.Int64 // or 0 while there is none
+	refused atomic.Bool  // since the last look
+
+	// Only look touches these.
+	shortest int64 // that the queue has been since it became too long, or 0
+	judgeAt  int   // the first look at which it may be found to grow
+	opensAt  int   // the look, unless more are refused
+	trialAt  int   // the look at which the next trial begins
+	least    int64 // that the limit may be
+	unsent   int64 // of its account, at the last look,
+	unsentAt int   // and the look at which that last changed
+}
+
+// A pace is how writes were getting through at one look.
+type pace struct {
+	look               int
+	lately             int64 // were answered in queueLooks
+	moved              bool  // some were since the last look
+	stopped, voterless bool
+	commitTook         time.Duration
 }
 
 // PatientWritesMax is how many writes etcd lets wait before it refuses any. So many are no overload, but a heavy client's turn.
@@ -66,27 +84,52 @@ const (
 	fillLooks  = 2
 )
 
-// IsFull reports whether the door is narrow, and there are room more writes than its limit.
-func (d *Door) IsFull(room int64) bool {
-	limit := d.limit.Load()
-	return limit > 0 && d.underWay.Load()-limit >= room
+// IsFull reports whether the door is narrow for a, and there are room more writes than its limit.
+// A room below 0 stands for a's unsent writes.
+func (d *Door) IsFull(a *Account, room int64) bool { return d.fullGauge(a, room) != nil }
+
+// Refuses is IsFull for a write that is then refused, which keeps the door narrow.
+func (d *Door) Refuses(a *Account, room int64) bool {
+	g := d.fullGauge(a, room)
+	if g != nil {
+		g.noteRefusal()
+	}
+	return g != nil
 }
 
-// Enter counts a write as under way, unless the door is full.
-func (d *Door) Enter(room int64) (entered bool) {
-	if d.IsFull(room) {
-		d.NoteRefusal()
+// Enter counts a write as under way, unless the door refuses it.
+func (d *Door) Enter(a *Account, room int64) (entered bool) {
+	if d.Refuses(a, room) {
 		return false
 	}
 	d.underWay.Add(1)
 	return true
 }
 
-// NoteRefusal narrows the door, or keeps it so.
-func (d *Door) NoteRefusal() {
-	if !d.refused.Load() {
-		d.refused.Store(true)
+// NoteRefusal narrows the door for everyone, or keeps it so.
+func (d *Door) NoteRefusal() { d.common.noteRefusal() }
+
+// fullGauge returns that of the queue which leaves a no room, or nil.
+func (d *Door) fullGauge(a *Account, room int64) *gauge {
+	over := func(g *gauge, room int64) bool {
+		limit := g.limit.Load()
+		return limit > 0 && d.underWay.Load()-limit >= room
 	}
+	switch own := d.gaugeOf(a); {
+	case over(&d.common, max(room, 0)):
+		return &d.common
+	case own != nil && (over(own, room) || over(&d.common, room)):
+		return own
+	}
+	return nil
+}
+
+// gaugeOf returns a's own gauge, or nil. It gets one as soon as it writes while it has unsent writes.
+func (d *Door) gaugeOf(a *Account) *gauge {
+	if a.gauge.Load() == nil && a.UnsentWrites() > 0 && a.gauge.CompareAndSwap(nil, new(gauge)) {
+		d.own.Store(a, nil)
+	}
+	return a.gauge.Load()
 }
 
 // Leave undoes Enter, for a write that has been answered or else given up.
@@ -99,77 +142,101 @@ func (d *Door) Leave(answered bool) {
 // Tend narrows and opens the door until ctx ends. state says whether writes have stopped, as for
 // want of a leader, so that a queue says nothing of the load. It also says how long a write takes once it has left the queue.
 func (d *Door) Tend(ctx context.Context, logger *slog.Logger, state func() (stopped bool, commitTook time.Duration)) {
-	for wait.Sleep(ctx, lookInterval) == nil {
-		was := d.limit.Load()
-		d.look(state())
-		switch limit := d.limit.Load(); {
-		case was == 0 && limit > 0:
+	for narrow := false; wait.Sleep(ctx, lookInterval) == nil; {
+		was := narrow
+		switch narrow = d.look(state()); {
+		case narrow && !was:
 			logger.Warn("writes come faster than they can be served, so some are refused", "under_way", d.underWay.Load())
-		case was > 0 && limit == 0:
+		case was && !narrow:
 			logger.Info("no more writes are refused for overload")
 		}
 	}
 }
 
-func (d *Door) look(stopped bool, commitTook time.Duration) {
+// look reports whether the door is now narrow for anyone.
+func (d *Door) look(stopped bool, commitTook time.Duration) (narrow bool) {
 	d.looks++
 	answered := d.answered.Swap(0)
 	d.recent[d.looks%queueLooks] = answered
-	var lately int64
+	p := pace{look: d.looks, moved: answered > 0, stopped: stopped, voterless: d.Voterless != nil && d.Voterless(), commitTook: commitTook}
 	for _, n := range d.recent {
-		lately += n
+		p.lately += n
 	}
-	if grows := d.queueGrows(stopped, answered > 0, lately); d.refused.Swap(false) || grows {
-		if d.looks > min(d.trialAt, d.opensAt) {
-			d.trialAt = d.looks + trialLooks + rand.N(trialLooks)
+	narrow = d.common.judge(p, d.underWay.Load())
+	for key := range d.own.Range {
+		a := key.(*Account)
+		g, unsent := a.gauge.Load(), a.UnsentWrites()
+		if g.judgeAt == 0 { // it is new
+			g.judgeAt = max(d.common.judgeAt, p.look+hiccupLooks-1)
 		}
-		d.opensAt = d.looks + calmLooks
+		if g.judge(p, d.underWay.Load()+g.moving(p, unsent)) {
+			narrow = true
+		} else if unsent == 0 {
+			d.own.Delete(a)
+			a.gauge.Store(nil)
+		}
 	}
-	if d.Voterless != nil && d.Voterless() {
-		d.opensAt = 0
+	return narrow
+}
+
+func (g *gauge) noteRefusal() {
+	if !g.refused.Load() {
+		g.refused.Store(true)
+	}
+}
+
+// judge sets the limit for a queue of that length, and reports whether there is one.
+func (g *gauge) judge(p pace, queue int64) (narrow bool) {
+	if grows := g.queueGrows(p, queue); g.refused.Swap(false) || grows {
+		if p.look > min(g.trialAt, g.opensAt) {
+			g.trialAt = p.look + trialLooks + rand.N(trialLooks)
+		}
+		g.opensAt = p.look + calmLooks
+	}
+	if p.voterless {
+		g.opensAt = 0
 	}
 	switch {
-	case d.looks < d.trialAt:
-		d.least = limitMin
-	case d.looks < d.trialAt+fillLooks:
-		d.least = PatientWritesMax
-	case d.looks == d.trialAt+fillLooks:
-		d.least = min(max(d.underWay.Load(), limitMin)*3/2, PatientWritesMax)
+	case p.look < g.trialAt:
+		g.least = limitMin
+	case p.look < g.trialAt+fillLooks:
+		g.least = PatientWritesMax
+	case p.look == g.trialAt+fillLooks:
+		g.least = min(max(queue, limitMin)*3/2, PatientWritesMax)
 	}
 	var limit int64
-	if d.looks < d.opensAt {
-		limit = max(d.least, lately*int64(queueTime+min(commitTook, commitTimeMax))/int64(queueLooks*lookInterval))
+	if p.look < g.opensAt {
+		limit = max(g.least, p.lately*int64(queueTime+min(p.commitTook, commitTimeMax))/int64(queueLooks*lookInterval))
 	}
-	d.limit.Store(limit)
+	g.limit.Store(limit)
+	return limit > 0
 }
 
 // queueGrows reports whether the queue is too long, and has grown by an eighth since. It
 // is measured only when it has just moved, since commits through the bucket come in lumps.
-func (d *Door) queueGrows(stopped, moved bool, lately int64) bool {
-	switch underWay := d.underWay.Load() + d.movingUnsent(); {
-	case stopped:
-		d.shortest, d.judgeAt = 0, d.looks+restartLooks
-	case underWay <= max(lately, PatientWritesMax):
-		d.shortest, d.judgeAt = 0, max(d.judgeAt, d.looks+hiccupLooks)
-	case !moved:
-	case d.shortest == 0 || underWay < d.shortest || d.looks+hiccupLooks < d.judgeAt:
-		d.shortest = underWay
+func (g *gauge) queueGrows(p pace, queue int64) bool {
+	switch {
+	case p.stopped:
+		g.shortest, g.judgeAt = 0, p.look+restartLooks
+	case queue <= max(p.lately, PatientWritesMax):
+		g.shortest, g.judgeAt = 0, max(g.judgeAt, p.look+hiccupLooks)
+	case !p.moved:
+	case g.shortest == 0 || queue < g.shortest || p.look+hiccupLooks < g.judgeAt:
+		g.shortest = queue
 	default:
-		return d.looks > d.judgeAt && underWay > d.shortest+d.shortest/8
+		return p.look > g.judgeAt && queue > g.shortest+g.shortest/8
 	}
 	return false
 }
 
-// movingUnsent returns Unsent, or 0 if that stands still. Its client has then stopped, and others' writes do not wait behind those.
-func (d *Door) movingUnsent() int64 {
-	if d.Unsent == nil {
+// moving returns unsent, or 0 if that stands still. Their process has then stopped, and
+// the writes of others with the same account do not wait behind those.
+func (g *gauge) moving(p pace, unsent int64) int64 {
+	if unsent != g.unsent {
+		g.unsent, g.unsentAt = unsent, p.look
+	}
+	if p.look >= g.unsentAt+queueLooks {
 		return 0
 	}
-	if unsent := d.Unsent(); unsent != d.unsent {
-		d.unsent, d.unsentAt = unsent, d.looks
-	}
-	if d.looks >= d.unsentAt+queueLooks {
-		return 0
-	}
-	return d.unsent
+	return unsent
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,12 +15,14 @@ type stretch struct {
 	loop       int
 	stopped    bool
 	commitTook time.Duration
+	client     *Account // or nil for one that reads its responses
 }
 
 func (s stretch) play(d *Door) (decided, refused int) {
+	client := cmp.Or(s.client, new(Account))
 	for range s.looks {
 		for range max(s.offered, s.loop-int(d.underWay.Load())) {
-			if !d.Enter(0) {
+			if !d.Enter(client, 0) {
 				refused++
 			}
 		}
@@ -61,7 +64,7 @@ func TestADoorKeepsAnOverloadedClusterBusyAndItsQueueShortAndOpensAfterwards(t *
 		if decided, _ := overload.play(d); decided < overload.looks*capacity*99/100 || d.underWay.Load() > 5*capacity {
 			t.Errorf("in the overload %d writes were decided, and %d are left waiting", decided, d.underWay.Load())
 		}
-		if after.play(d); d.limit.Load() != 0 {
+		if after.play(d); d.common.limit.Load() != 0 {
 			t.Errorf("with %s the door stays narrow", name)
 		}
 	}
@@ -85,24 +88,29 @@ func TestADoorIsOpenWhileCommitsWaitForTheBucket(t *testing.T) {
 }
 
 func TestADoorNarrowsWhenItIsTheResponsesThatPileUp(t *testing.T) {
-	var unsent int64
-	d := &Door{Unsent: func() int64 { return unsent }}
+	d, client := new(Door), new(Account)
 	for range 20 {
-		unsent += 500
-		stretch{looks: 1, offered: 1000, capacity: 1000}.play(d)
+		client.unsentWrites.Add(500)
+		stretch{looks: 1, offered: 1000, capacity: 1000, client: client}.play(d)
 	}
-	if !d.IsFull(-unsent) || d.IsFull(0) {
-		t.Errorf("it is full for their client: %t; for others: %t", d.IsFull(-unsent), d.IsFull(0))
+	if own, others := d.IsFull(client, -client.UnsentWrites()), d.IsFull(new(Account), 0); !own || others {
+		t.Errorf("it is full for their client: %t; for others: %t", own, others)
+	}
+	client.unsentWrites.Store(0)
+	stretch{looks: calmLooks + 1, offered: 100, capacity: 1000, client: client}.play(d)
+	for range d.own.Range {
+		t.Error("the door still judges a client that has taken its responses")
 	}
 }
 
 func TestAClientThatHasStoppedDoesNotMakeAnothersTurnAnOverload(t *testing.T) {
 	const heavy = 3000
-	d := &Door{Unsent: func() int64 { return 6000 }}
-	stretch{looks: 10, offered: 1, capacity: 1}.play(d)
+	d, client := new(Door), new(Account) // the two share an address
+	client.unsentWrites.Store(6000)
+	stretch{looks: 10, offered: 1, capacity: 1, client: client}.play(d)
 	for look := range 30 {
 		for range heavy - d.underWay.Load() {
-			if !d.Enter(0) {
+			if !d.Enter(client, 0) {
 				t.Fatalf("at look %d a write was refused behind %d", look, d.underWay.Load())
 			}
 		}
@@ -111,22 +119,34 @@ func TestAClientThatHasStoppedDoesNotMakeAnothersTurnAnOverload(t *testing.T) {
 }
 
 func TestAClientThatWritesAndNeverReadsGetsNoOtherRefused(t *testing.T) {
-	known.Bug(t, "N19", "the other client was refused")
-	const heavy, deafPerLook, capacity = 3000, 200, 1500
-	var unsent int64
-	var expiring [unsentTimeMax / lookInterval]int64
-	d := &Door{Unsent: func() int64 { return unsent }}
-	for look := range 150 {
-		due := &expiring[look%len(expiring)]
-		unsent, *due = unsent-*due, 0
-		for range deafPerLook {
-			if d.Enter(-unsent) {
-				d.Leave(true)
-				unsent, *due = unsent+1, *due+1
+	const deafPerLook = 200
+	for name, c := range map[string]struct{ heavy, capacity, narrowLooks int }{
+		"from the start":              {3000, 1500, 0},
+		"once an overload has passed": {4096, 1000, 2*trialLooks + calmLooks},
+	} {
+		var expiring [unsentTimeMax / lookInterval]int64
+		d, deaf, deafRefused := new(Door), new(Account), false
+		if c.narrowLooks > 0 {
+			d.NoteRefusal()
+		}
+		for look := range 300 {
+			due := &expiring[look%len(expiring)]
+			deaf.unsentWrites.Add(-*due)
+			*due = 0
+			for range deafPerLook {
+				if d.Enter(deaf, -deaf.UnsentWrites()) {
+					d.Leave(true)
+					deaf.unsentWrites.Add(1)
+					*due++
+				}
+			}
+			deafRefused = deafRefused || *due < deafPerLook
+			if _, refused := (stretch{looks: 1, loop: c.heavy, capacity: c.capacity}).play(d); refused > 0 && look >= c.narrowLooks {
+				t.Fatalf("%s, the other client was refused %d times at look %d", name, refused, look)
 			}
 		}
-		if _, refused := (stretch{looks: 1, loop: heavy, capacity: capacity}).play(d); refused > 0 {
-			t.Fatalf("the other client was refused %d times at look %d", refused, look)
+		if !deafRefused {
+			t.Errorf("%s, the client that never reads was not held back", name)
 		}
 	}
 }

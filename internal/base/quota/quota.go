@@ -64,8 +64,7 @@ type Ledger struct {
 	refused   [resources]atomic.Int64
 	queues    queues
 
-	overdrafts   atomic.Int64 // bytes: see Room
-	unsentWrites atomic.Int64
+	overdrafts atomic.Int64 // bytes: see Room
 
 	users sync.Map // of *Account, by name
 
@@ -83,6 +82,7 @@ type Account struct {
 	writes       atomic.Int64
 	costlyWrites atomic.Int64
 	unsentWrites atomic.Int64
+	gauge        atomic.Pointer[gauge] // is the Door's
 	responses    responses
 }
 

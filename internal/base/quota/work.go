@@ -119,21 +119,14 @@ const unsentTimeMax = 5 * time.Second
 
 // CountUnsentWrite counts a write that is decided, and whose response waits for its client to make room.
 func (a *Account) CountUnsentWrite() (sent func()) {
-	add := func(n int64) {
-		a.unsentWrites.Add(n)
-		a.ledger.unsentWrites.Add(n)
-	}
-	add(1)
-	expiry := time.AfterFunc(unsentTimeMax, func() { add(-1) })
+	a.unsentWrites.Add(1)
+	expiry := time.AfterFunc(unsentTimeMax, func() { a.unsentWrites.Add(-1) })
 	return func() {
 		if expiry.Stop() {
-			add(-1)
+			a.unsentWrites.Add(-1)
 		}
 	}
 }
 
 // UnsentWrites returns how many of those a has.
 func (a *Account) UnsentWrites() int64 { return a.unsentWrites.Load() }
-
-// UnsentWrites returns how many of those there are in all.
-func (l *Ledger) UnsentWrites() int64 { return l.unsentWrites.Load() }

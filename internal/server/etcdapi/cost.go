@@ -134,7 +134,7 @@ func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
 // takeCheapWrite counts a cheap write as under way, unless its client or the node has too many.
 func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units int64) (taken bool) {
 	own := account.AddWrites(units)
-	if taken = own <= cheapWritesMax && s.door.Enter(roomFor(account, p, isModest(account, 0, false))); !taken {
+	if taken = own <= cheapWritesMax && s.door.Enter(account, roomFor(account, p, isModest(account, 0, false))); !taken {
 		account.AddWrites(-units)
 	}
 	return taken
@@ -181,7 +181,7 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 	modest := isModest(account, 1, true)
 	account.AddCostlyWrites(units)
 	defer account.AddCostlyWrites(-units)
-	if !s.door.Enter(roomFor(account, &p, modest)) {
+	if !s.door.Enter(account, roomFor(account, &p, modest)) {
 		return store.Result{Refusal: store.Overloaded}, nil
 	}
 	defer func() { s.leaveDoor(v, err) }()

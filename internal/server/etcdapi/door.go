@@ -14,7 +14,6 @@ import (
 
 func (s *Server) tendDoor() {
 	s.door.Voterless = func() bool { return s.backend.Cluster().Voterless }
-	s.door.Unsent = s.UnsentWrites
 	s.door.Tend(s.running, s.options.Logger, func() (bool, time.Duration) {
 		_, stopped := s.options.Trouble()
 		c := s.backend.Cluster()
@@ -33,10 +32,10 @@ func (s *Server) leaveDoor(v store.Result, err error) {
 // screen refuses a put that takeCheapWrite or submitInTurn would, from its first bytes.
 func (s *Server) screen(rpc *grpcserver.Call, head []byte, size int) error {
 	rpc.IsWrite = IsPut(rpc, head)
-	if a := rpc.Account(); !rpc.IsWrite || !s.door.IsFull(-a.UnsentWrites()) || isModest(a, 1, size/bytesPerUnit > cheapMax) || !IsNew(rpc) {
+	a := rpc.Account()
+	if room := -a.UnsentWrites(); !rpc.IsWrite || !s.door.IsFull(a, room) || isModest(a, 1, size/bytesPerUnit > cheapMax) || !IsNew(rpc) || !s.door.Refuses(a, room) {
 		return nil
 	}
-	s.door.NoteRefusal()
 	return workarounds.ForWholeCall(rpc.Hurried(), nil, refusalErrors[store.Overloaded])
 }
 

@@ -107,9 +107,6 @@ func (s *Frontend) Stop(ctx context.Context) {
 	servers.Wait()
 }
 
-// UnsentWrites is for a quota.Door.
-func (s *Frontend) UnsentWrites() int64 { return s.connections.ledger.UnsentWrites() }
-
 // Usage returns what clients hold, and how often they have been refused more.
 func (s *Frontend) Usage() []quota.Usage {
 	all := s.connections.ledger.Usage()

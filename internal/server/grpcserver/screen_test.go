@@ -50,9 +50,11 @@ func TestAWriteIsUnsentWhileItsClientHasNoRoomButNotForEver(t *testing.T) {
 		return nil
 	}
 	onWire(t, service{screen: markWrite, begin: echoAtOnce}, func(w *wire) {
+		account := w.ledger.Open("everyone")
+		defer account.Close()
 		expectUnsent := func(want int64, when string) {
-			if w.take(); w.ledger.UnsentWrites() != want {
-				t.Errorf("%d writes are unsent %s", w.ledger.UnsentWrites(), when)
+			if w.take(); account.UnsentWrites() != want {
+				t.Errorf("%d writes are unsent %s", account.UnsentWrites(), when)
 			}
 		}
 		w.WriteSettings(windowSetting(0))

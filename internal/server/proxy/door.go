@@ -46,13 +46,13 @@ func (p *Proxy) placeOf(call *grpcserver.Call) (own *atomic.Int32, room int64) {
 // screen is a grpcserver.Screen.
 func (p *Proxy) screen(call *grpcserver.Call, head []byte, _ int) error {
 	call.IsWrite = etcdapi.IsPut(call, head)
-	if !call.IsWrite || !p.door.IsFull(-call.Account().UnsentWrites()) {
+	a := call.Account()
+	if !call.IsWrite || !p.door.IsFull(a, -a.UnsentWrites()) {
 		return nil
 	}
-	if _, room := p.placeOf(call); !p.door.IsFull(room) || !etcdapi.IsNew(call) {
+	if _, room := p.placeOf(call); !etcdapi.IsNew(call) || !p.door.Refuses(a, room) {
 		return nil
 	}
-	p.door.NoteRefusal()
 	return workarounds.ForWholeCall(call.Hurried(), nil, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
@@ -63,7 +63,7 @@ func (p *Proxy) enter(call *grpcserver.Call) *atomic.Int32 {
 	}
 	own, _ := p.placeOf(call)
 	own.Add(1)
-	p.door.Enter(math.MaxInt64)
+	p.door.Enter(call.Account(), math.MaxInt64)
 	return own
 }
 
@@ -76,6 +76,6 @@ func (d *door) leave(own *atomic.Int32, answered bool) {
 }
 
 func (p *Proxy) tendDoor() {
-	p.door.Voterless, p.door.Unsent = p.cluster.Voterless, p.frontend.UnsentWrites
+	p.door.Voterless = p.cluster.Voterless
 	p.door.Tend(p.running, p.monitor.logger, func() (bool, time.Duration) { return p.cluster.Waits(), nodeTime })
 }
