@@ -119,10 +119,12 @@ func TestCallersThatNeverReadKeepNoLargeResponseWaitingAtAProxy(t *testing.T) {
 	_, err = other.Put(ctx, &pb.PutRequest{Key: []byte("larger"), Value: []byte(randomText(1 << 20))})
 	must(t, err)
 	get := &pb.RangeRequest{Key: []byte("large"), RangeEnd: []byte("m")}
-	deaf := pb.NewKVClient(dialPlain(t, proxy.ClientAddress, grpc.WithStaticStreamWindowSize(64<<10)))
-	for range 5000 {
-		_, err := deaf.RangeStream(ctx, get)
-		must(t, err)
+	for range 100 {
+		deaf := pb.NewKVClient(dialPlain(t, proxy.ClientAddress, grpc.WithStaticStreamWindowSize(64<<10)))
+		for range 50 {
+			_, err := deaf.RangeStream(ctx, get)
+			must(t, err)
+		}
 	}
 	for until := time.Now().Add(10 * time.Second); time.Now().Before(until); {
 		patient, cancel := context.WithTimeout(ctx, 30*time.Second) // three times what a stream that is not read may last

@@ -11,6 +11,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // A Resource is something that a node has only so much of.
@@ -89,7 +91,7 @@ type Account struct {
 func (l *Ledger) newAccount(address string) *Account {
 	return &Account{
 		ledger: l, address: address, queues: l.queues.halved(),
-		responses: responses{line: make(chan struct{}, 1), freed: make(chan struct{}, 1)},
+		responses: responses{line: wait.NewLine(), freed: make(chan struct{}, 1)},
 	}
 }
 

@@ -24,7 +24,7 @@ type responses struct {
 	admitting sync.Mutex   // is held from finding room to taking it, or two responses might take the same
 	bytes     atomic.Int64 // that its Rooms have, but for an overdraft
 	overdrawn atomic.Bool
-	line      chan struct{} // has an element while somebody is first
+	line      wait.Line
 	freed     chan struct{} // wakes the first
 	moved     time.Time     // when the first last got room; is the first's
 }
@@ -38,6 +38,9 @@ type Room struct {
 
 // Room returns a Room of no size.
 func (a *Account) Room() Room { return Room{account: a} }
+
+// Line returns the one in which a's responses wait for room.
+func (a *Account) Line() wait.Line { return a.responses.line }
 
 // Share returns the most that one client may hold of r.
 func (a *Account) Share(r Resource) int64 { return a.ledger.limits[r] - a.ledger.limits[r]/4 }
@@ -77,12 +80,10 @@ func (r *Room) fits(bytes, uncounted int64) bool {
 func (r *Room) Await(ctx context.Context, bytes int64, patience time.Duration) error {
 	r.Release()
 	own, began := &r.account.responses, time.Now()
-	select {
-	case own.line <- struct{}{}:
-		defer func() { <-own.line }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := own.line.Join(ctx); err != nil {
+		return err
 	}
+	defer own.line.Leave()
 	for !r.TryGrow(bytes) && !r.tryOverdraw(bytes) {
 		if min(time.Since(began), time.Since(own.moved)) > patience {
 			r.account.ledger.refused[Bytes].Add(1)

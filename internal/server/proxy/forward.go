@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/base/incoming"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -263,12 +264,14 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 // noteConnection keeps a connection's calls on one node, so that the proxy is to its caller what a node would be.
 func noteConnection(ctx context.Context, conn net.Conn) context.Context {
 	ctx = context.WithValue(ctx, remoteAddressKey{}, conn.RemoteAddr())
+	ctx = context.WithValue(ctx, connectionLineKey{}, wait.NewLine())
 	return failover.WithAffinity(context.WithValue(ctx, localAddressKey{}, conn.LocalAddr()), new(failover.Affinity))
 }
 
 type (
-	localAddressKey  struct{}
-	remoteAddressKey struct{}
+	localAddressKey   struct{}
+	remoteAddressKey  struct{}
+	connectionLineKey struct{} // for its streams that wait for memory
 )
 
 // reachedAt returns the address at which a call's client reached the proxy.

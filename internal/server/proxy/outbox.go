@@ -28,7 +28,7 @@ import (
 //     encoded, in the stream's outbox, at the expense of the caller's address.
 //  2. A node announces a large response, and it is paid for before it is read.
 //  3. To stop reading, and so make the node hold back, costs a whole window.
-//  4. A stream that cannot pay lets go of its node, and is resumed once it can.
+//  4. A stream that cannot pay lets go of its node, and is resumed once it can. An address's connections take turns at that.
 //  5. While any cannot, the callers that have stopped reading are cut off.
 
 const (
@@ -45,7 +45,7 @@ const (
 	unreadTimeout = 5 * time.Second
 	// paidAheadFor is time for a replay to reach the response again. It may never come, if its watch is canceled.
 	paidAheadFor = time.Minute
-	// roomPauseMax is the longest that a stream waits before it asks for memory again.
+	// roomPauseMax is the longest that the first of an address's streams waits before it asks for memory again.
 	roomPauseMax = 250 * time.Millisecond
 )
 
@@ -167,12 +167,30 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 	failover.Shed(node)
 	o.forget()
 	o.sender.Wait()
-	for pause := time.Millisecond; !o.take(needed); pause = min(2*pause, roomPauseMax) {
-		if wait.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
-			return
+	if o.awaitRoom(ctx, needed) == nil {
+		o.paid, o.wanted, o.wantedAt = needed, wanted, time.Now()
+	}
+}
+
+// awaitRoom takes bytes, behind the earlier streams of its connection and then behind one of each other connection from its address.
+// A large amount fits whenever a small one does, so the first in line holds up nobody who could be served.
+func (o *outbox) awaitRoom(ctx context.Context, bytes int64) error {
+	var lines []wait.Line
+	if own, direct := ctx.Value(connectionLineKey{}).(wait.Line); direct { // the gateway's calls have none
+		lines = append(lines, own)
+	}
+	for _, line := range append(lines, o.account.Line()) {
+		if err := line.Join(ctx); err != nil {
+			return err
+		}
+		defer line.Leave()
+	}
+	for pause := time.Millisecond; !o.take(bytes); pause = min(2*pause, roomPauseMax) {
+		if err := wait.Sleep(ctx, pause/2+rand.N(pause/2)); err != nil {
+			return err
 		}
 	}
-	o.paid, o.wanted, o.wantedAt = needed, wanted, time.Now()
+	return nil
 }
 
 // Dropped implements failover.Outlet.
