@@ -14,6 +14,16 @@
 
 **Left.** With the chart's default, `kubectl rollout restart`, `helm rollback` and tools that render it without asking the cluster get past the check. `updateStrategy=OnDelete` covers those.
 
+**Attempts at that,** with the API server and controllers of 1.34 and real nodes. `kubectl rollout restart` came in an outage, once for each row.
+
+| | in the outage | why it is not the default |
+|---|---|---|
+| the chart as it is | The leader was stopped, and writes with it. | |
+| the feature gate `MaxUnavailableStatefulSet` | No pod was stopped, and the rollout ended 27 s after the outage. | A chart cannot set it. It needs no change to the chart. |
+| a `ValidatingAdmissionPolicy` that denies a pod's deletion unless the others are ready | The same, in 25 s. | It belongs to the whole Kubernetes cluster, so whoever has rights in one namespace could no longer install. It needs 1.30, and as tried it also denied a deletion by hand. |
+
+`OnDelete` as the default was weighed too. `helm upgrade` would then report success and leave the old image and settings running.
+
 **Cost.** An upgrade that mends pods needs the value. The manifest's pods are restarted by hand.
 
 **Test.** `TestNoChangeStopsAPodWhileAnotherIsNotReady`.

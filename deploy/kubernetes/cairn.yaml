@@ -42,7 +42,7 @@ spec:
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
   # With that policy a rolling update stops the last pod whatever state the others are in. See ../README.md.
-  updateStrategy: {type: OnDelete}
+  updateStrategy: {type: OnDelete, rollingUpdate: null}  # null removes what Kubernetes has filled in for an earlier type
   selector:
     matchLabels: {app.kubernetes.io/name: cairn}
   template:

@@ -196,6 +196,17 @@ func kubernetesWith(statefulSet string) *httptest.Server {
 	}))
 }
 
+// Kubernetes fills in rollingUpdate, keeps it through an apply that leaves it out, and then refuses OnDelete.
+func TestOnDeleteRemovesTheSettingsOfARollingUpdate(t *testing.T) {
+	plain, err := os.ReadFile("../kubernetes/cairn.yaml")
+	require.NoError(t, err)
+	rendered, complaint, err := helm(t, append([]string{"template", "prod", chart, "--set=updateStrategy=OnDelete"}, least...)...)
+	require.NoError(t, err, complaint)
+	for name, text := range map[string][]byte{"manifest": plain, "chart": rendered} {
+		require.True(t, bytes.Contains(text, []byte("rollingUpdate: null")), name)
+	}
+}
+
 func TestNoChangeStopsAPodWhileAnotherIsNotReady(t *testing.T) {
 	require.Equal(t, appsv1.OnDeleteStatefulSetStrategyType, find[*appsv1.StatefulSet](manifest(t, "kubernetes/cairn.yaml")).Spec.UpdateStrategy.Type)
 	for _, c := range []struct {
@@ -206,7 +217,8 @@ func TestNoChangeStopsAPodWhileAnotherIsNotReady(t *testing.T) {
 		{`{"replicas": 0}`, "nodes=3", false},
 		{`{"replicas": 3}`, "nodes=3", true},
 		{`{"replicas": 3, "readyReplicas": 2}`, "nodes=3", true},
-		{`{"replicas": 3}`, "upgradeWhileNotReady=true", false},
+		{`{"replicas": 3}`, "upgradeWhileNotReady=1", false},
+		{`{"replicas": 3}`, "upgradeWhileNotReady=7", true}, // which was for another upgrade
 		{`{"replicas": 3}`, "updateStrategy=OnDelete", false},
 		{`{"replicas": 3}`, "updateStrategy=null", true}, // as with --reuse-values from a chart that lacked it
 	} {

@@ -11,8 +11,9 @@ nodes: 3
 voters: 3
 
 # `helm upgrade` is refused unless every pod is ready, since Kubernetes would stop one regardless.
-# This accepts that the cluster may stop, as for an upgrade that mends the pods. Give it with --set, for that upgrade alone.
-upgradeWhileNotReady: false
+# This accepts that the cluster may stop, as for an upgrade that mends the pods. Give the number that the refusal names.
+# That is the release's next revision, so the value does nothing in the later upgrades that Helm carries it into.
+upgradeWhileNotReady: 0
 # Choose OnDelete if your tool renders the chart without asking the cluster, as Argo CD does: see deploy/README.md.
 updateStrategy: RollingUpdate
 

@@ -1,10 +1,10 @@
 {{- /* With the policy Parallel, a rollout stops the last pod whatever state the others are in. */}}
-{{- if and (ne .Values.updateStrategy "OnDelete") (not .Values.upgradeWhileNotReady) }}
+{{- if and (ne .Values.updateStrategy "OnDelete") (ne (int .Values.upgradeWhileNotReady) .Release.Revision) }}
 {{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace (include "cairn.name" .)) }}
 {{- $ready := int (dig "readyReplicas" 0 $status) }}
 {{- $all := int (dig "replicas" 0 $status) }}
 {{- if lt $ready $all }}
-{{- fail (printf "only %d of %d pods are ready, so stopping one could stop the cluster. Wait until all are. If this upgrade is what mends them, set upgradeWhileNotReady=true for it" $ready $all) }}
+{{- fail (printf "only %d of %d pods are ready, so stopping one could stop the cluster. Wait until all are. If this upgrade is what mends them, set upgradeWhileNotReady=%d" $ready $all .Release.Revision) }}
 {{- end }}
 {{- end }}
 apiVersion: apps/v1
@@ -16,7 +16,11 @@ spec:
   serviceName: {{ include "cairn.name" . }}
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
-  updateStrategy: {type: {{ .Values.updateStrategy | default "RollingUpdate" }}}
+  {{- if eq .Values.updateStrategy "OnDelete" }}
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
+  {{- else }}
+  updateStrategy: {type: RollingUpdate}
+  {{- end }}
   selector:
     matchLabels:
       {{- include "cairn.selector" . | nindent 6 }}
