@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,3 +85,9 @@ func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 	}
 	return ctx.Err()
 }
+
+var _ etcdapi.Peer = (*member)(nil)
+
+func (m *member) PeerKey() ed25519.PrivateKey { return m.peers.Credentials.Key() }
+
+func (m *member) HasPeerWith(key ed25519.PublicKey) bool { return m.transport.HasPeerWith(key) }

@@ -33,6 +33,7 @@ type Files struct{ CA, Cert, Key string }
 // Credentials are a process's key, and what it asks of its peers' certificates.
 type Credentials struct {
 	tls         *tls.Config
+	key         ed25519.PrivateKey
 	fingerprint string
 }
 
@@ -66,8 +67,11 @@ func NewEndorsedCredentials(files Files, pass ed25519.PrivateKey, logger *slog.L
 	} else if err := files.require(config, key, pass, logger); err != nil {
 		return nil, err
 	}
-	return &Credentials{config, fingerprint(cert.Leaf)}, nil
+	return &Credentials{config, key, fingerprint(cert.Leaf)}, nil
 }
+
+// Key returns the process's key. Whatever else is signed with it must not pass for a certificate or a part of TLS.
+func (c *Credentials) Key() ed25519.PrivateKey { return c.key }
 
 // Fingerprint returns what the node publishes as its PeerKey.
 func (c *Credentials) Fingerprint() string { return c.fingerprint }

@@ -85,6 +85,30 @@ func TestNothingIsDeliveredFromWhoeverDoesNotBelong(t *testing.T) {
 	exchange(a, b)
 }
 
+func TestAKeyIsAPeersOnlyWhileItsProcessIsLetIn(t *testing.T) {
+	for name, configure := range map[string]func(*Config){"by the bucket alone": func(*Config) {}, "with a CA": authority(t)} {
+		t.Run(name, func(t *testing.T) {
+			var d directory
+			a, b := d.start(t, "a", configure), d.start(t, "b", configure)
+			key := b.config.Credentials.Key().Public().(ed25519.PublicKey)
+			if intrude(t, a, b.config.Credentials, hello{8, b.Identity, "a"}.encode()); a.HasPeerWith(key) {
+				t.Error("it counts though it is only published, and was turned away")
+			}
+			connect(b, a)
+			exchange(a, b)
+			if own, other := a.HasPeerWith(key), a.HasPeerWith(make([]byte, len(key))); !own || other {
+				t.Errorf("the peer's key counts: %t; another: %t", own, other)
+			}
+			b.Close()
+			for began := time.Now(); a.HasPeerWith(key); time.Sleep(time.Millisecond) {
+				if time.Since(began) > patience {
+					t.Fatal("it counts though its process has gone")
+				}
+			}
+		})
+	}
+}
+
 // dialOnce reports why a cannot open a stream to whoever listens as to.
 func dialOnce(t *testing.T, a, to *node) error {
 	// Once greeted, each end dials back, and a's own stream would replace this one before its welcome.

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -47,6 +48,14 @@ type Mirror interface {
 	Refresh(ctx context.Context) error
 	// AwaitPresent returns once the history is shown to have every write that was confirmed before the call, and otherwise fails.
 	AwaitPresent(ctx context.Context) error
+}
+
+// A Peer is a Backend whose process the other nodes know by a key.
+type Peer interface {
+	// PeerKey returns that key, which never leaves the process's memory.
+	PeerKey() ed25519.PrivateKey
+	// HasPeerWith reports whether a node that is connected to this one has proved that it has key. It does not wait.
+	HasPeerWith(key ed25519.PublicKey) bool
 }
 
 // A Halter is a Backend that halts if its bucket loses the head. If the objects are

@@ -2,6 +2,7 @@ package etcdapi_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,6 +76,39 @@ func TestANodeThatCannotWriteStillSignsReadersIn(t *testing.T) {
 	}
 }
 
+// A peerNode is connected to the process that has the key other.
+type peerNode struct {
+	*heldUpNode
+	own, other ed25519.PrivateKey
+}
+
+func (n peerNode) PeerKey() ed25519.PrivateKey { return n.own }
+
+func (n peerNode) HasPeerWith(key ed25519.PublicKey) bool { return key.Equal(n.other.Public()) }
+
+func TestOnlyItsPeersTakeTheTokensOfANodeThatCannotWrite(t *testing.T) {
+	n := &heldUpNode{Node: populated(t)}
+	administer(n.Node, enable)
+	n.failures.Store(1 << 62)
+	var keys [3]ed25519.PrivateKey
+	for i := range keys {
+		_, keys[i], _ = ed25519.GenerateKey(nil)
+	}
+	serve := func(own, other int) string {
+		_, address := n.Serve(t, peerNode{n, keys[own], keys[other]}, etcdapi.Options{})
+		return address
+	}
+	token := must(pb.NewAuthClient(dialFrom(t, 1, serve(0, 1))).Authenticate(t.Context(), aliceSignsIn)).Token
+	ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token)
+	if err := get(ctx, dialFrom(t, 1, serve(1, 0)), "alice/a"); err != nil {
+		t.Error("its peer says", err)
+	}
+	if get(ctx, dialFrom(t, 1, serve(2, 1)), "alice/a") == nil {
+		t.Error("a node that has never met its signer took it")
+	}
+}
+
+// Here the two nodes are not connected.
 func TestATokenIsGoodOnEveryNodeThoughItsOwnCannotWrite(t *testing.T) {
 	known.Bug(t, "F117", "invalid auth token")
 	if _, elsewhere := signInWhileHeldUp(t, 1<<62, 0, time.Hour); elsewhere != nil {

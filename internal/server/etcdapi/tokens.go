@@ -19,7 +19,9 @@ import (
 
 // Each process signs tokens with a key of its own, which never leaves its memory, and
 // logs a digest of the public half. So a token is good on every node, also once its
-// signer has died, and nothing in the bucket is enough to make one.
+// signer has died, and nothing in the bucket is enough to make one. That key is also the one
+// by which its peers know it, and they take its tokens while it is connected, for it may be
+// unable to write. That trusts it no further: any peer can have a key logged.
 //
 // A token lasts for the TTL after its last use. It is given a tenth more than that, and
 // a use that finds less than the TTL left logs a later expiry, in the background. So a
@@ -116,8 +118,7 @@ func (c *tokenCache) logged(records []auth.TokenRecord) {
 
 // tokens is a Server's part in issuing tokens and keeping them alive.
 type tokens struct {
-	key   ed25519.PrivateKey
-	keyID auth.TokenID
+	key   ed25519.PrivateKey // unless the Backend is a Peer
 	cache tokenCache
 	// forged has the tokens whose signatures have failed, since each call is judged several times.
 	forged tokenCache
@@ -136,11 +137,11 @@ type busyToken struct {
 }
 
 func newTokens() *tokens {
-	public, private, err := ed25519.GenerateKey(nil)
+	_, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		panic(err) // the system's source of randomness does not fail
 	}
-	t := &tokens{key: private, keyID: auth.KeyID(public), seed: maphash.MakeSeed(), wake: make(chan struct{}, 1)}
+	t := &tokens{key: private, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1)}
 	t.cache.unlogged = map[auth.TokenID]int64{}
 	return t
 }
@@ -160,29 +161,45 @@ func (t *tokens) signed(token *auth.Token, id auth.TokenID) bool {
 	return signed
 }
 
+// signingKey returns this process's key. A token begins with its version, as nothing that TLS or X.509 signs does.
+func (s *Server) signingKey() ed25519.PrivateKey {
+	if p, ok := s.backend.(Peer); ok {
+		return p.PeerKey()
+	}
+	return s.tokens.key
+}
+
+func (s *Server) keyID() auth.TokenID { return auth.KeyID(s.signingKey().Public().(ed25519.PublicKey)) }
+
+func (s *Server) trustsKey(state *store.State, key ed25519.PublicKey, now time.Time) bool {
+	id := auth.KeyID(key)
+	p, isPeer := s.backend.(Peer)
+	return id == s.keyID() || state.TokenExpiry(id) >= now.UnixMilli() || isPeer && p.HasPeerWith(key)
+}
+
 // tokenExpiry returns the expiry to give a token that is issued or used now.
 func (s *Server) tokenExpiry(now time.Time) int64 {
 	return now.Add(s.options.TokenTTL + s.options.TokenTTL/10).UnixMilli()
 }
 
-// issueToken returns a token for one of policy's users. The other nodes take it once this one's key is on
+// issueToken returns a token for one of policy's users. It outlives this process once the key is on
 // record. If that cannot be done the token is given all the same, for reads must go on while writes do not.
 func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) string {
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
-	if !halted && s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
+	if !halted && s.history.Current().TokenExpiry(s.keyID()) < expiry {
 		if s.logTokens(ctx, s.keyRecord(now)) != nil && s.backend.Cluster().CommitTook >= recordTimeout/2 { // it may only be late
 			s.awaitKey(ctx)
 		}
 	}
-	return policy.Token(u, expiry, s.tokens.key)
+	return policy.Token(u, expiry, s.signingKey())
 }
 
-// awaitKey gives keepTokens the time that a write may take to put this process's key on record.
+// awaitKey gives replicateTokens the time that a write may take to put this process's key on record.
 func (s *Server) awaitKey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
 	defer cancel()
-	for s.history.Current().TokenExpiry(s.tokens.keyID) < s.options.Now().UnixMilli() && s.running.Err() == nil {
+	for s.history.Current().TokenExpiry(s.keyID()) < s.options.Now().UnixMilli() && s.running.Err() == nil {
 		if wait.Sleep(ctx, recordInterval) != nil {
 			return
 		}
@@ -205,8 +222,7 @@ func (s *Server) verifyToken(state *store.State, text string) (auth.Caller, auth
 	own := s.tokens.cache.expiry(id)
 	expiry := max(own, state.TokenExpiry(id))
 	if expiry == 0 {
-		keyID := auth.KeyID(t.Key)
-		if trusted := keyID == s.tokens.keyID || state.TokenExpiry(keyID) >= now.UnixMilli(); !trusted || !s.tokens.signed(&t, id) {
+		if !s.trustsKey(state, t.Key, now) || !s.tokens.signed(&t, id) {
 			return auth.Caller{}, auth.InvalidToken
 		}
 		own, expiry = t.Expiry, t.Expiry
@@ -230,7 +246,7 @@ func (s *Server) verifyToken(state *store.State, text string) (auth.Caller, auth
 func (s *Server) keySpan() time.Duration { return max(s.options.TokenTTL, keySpanMin) }
 
 func (s *Server) keyRecord(now time.Time) auth.TokenRecord {
-	return auth.TokenRecord{TokenID: s.tokens.keyID, Expiry: now.Add(3 * s.keySpan()).UnixMilli()}
+	return auth.TokenRecord{TokenID: s.keyID(), Expiry: now.Add(3 * s.keySpan()).UnixMilli()}
 }
 
 // replicateTokens logs this process's key, and the tokens that it has extended, until Stop.
@@ -250,7 +266,7 @@ func (s *Server) replicateTokens() {
 			continue
 		}
 		records := s.tokens.cache.due(store.TokenBatchMax - 1)
-		if state.TokenExpiry(s.tokens.keyID) < now.Add(2*s.keySpan()).UnixMilli() {
+		if state.TokenExpiry(s.keyID()) < now.Add(2*s.keySpan()).UnixMilli() {
 			records = append(records, s.keyRecord(now))
 		}
 		if len(records) == 0 {
