@@ -17,7 +17,10 @@ What they would gain is safety from a user of the same cluster who learns 128 ra
 **What is left to try.** The refusal, once `NewID` can ask a node for its caller's name, and with a release in which such ids only cause a warning.
 
 A second reader refuted the argument for `Resolve`: Bob need not be told "never". A node could refuse only the `Resolve` of a plain id of which it has no record, and no write would be refused.
-That ends promise 101 for such ids, and is left to try. The half about the same request stands.
+The half about the same request stands.
+
+**An attempt at that.** Only root was told "never" of a plain id with no record. The marked test of `Resolve` then passed, and that of the grant still failed. Five others failed, among them `TestASenderIsToldNeverOfItsOwnWrite`.
+A sender whose write was lost on the way has no record either, and that is the very case for which `Resolve` exists. Every such sender would be left in doubt, to close one of two ways in which a stranger stops a write. It was not kept.
 
 **What avoids it.** Name the sender in the id, as package `client` does when it can.
 
