@@ -12,6 +12,10 @@
 | The full disks, the small spare, the quota, and garbage on every port | At a load of 170 on 32 cores, too few writes were confirmed to fill anything in two minutes. | Nothing. No answer was wrong, and their limits stay. |
 | `TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo`, `TestClientsKeepToTheirZoneLeaveItWithItsNodeAndComeBack` | Under the race detector at a load of over 200, the first one's puts took all of its two minutes. The second one's streams reached their own two minutes, 72 s into its last wait. | Nothing. |
 | `TestRandomMixOfFaults/5_nodes`, once | An outage began while two nodes had yet to restore, and the test then waited for a leader. That build had [quorum-1](bug-quorum-1-ready-before-it-votes.md), by which a round could begin too soon. | That was fixed. It is not proved to have been the cause. |
+| The full disks, twice, and the restart in an outage, under the race detector | CI ran three other packages beside them, and nodes stalled for seconds. One leader was sealed out as the outage began, which is [K1](../docs/known-issues.md). One cluster had gone through ten epochs, and lost its heir while the third node was a guest. Why one watch fell short in its two minutes was not traced. | Under the detector CI runs test/faults alone. Its stories, loads and limits are unchanged. K1 stays open. |
+| `TestCairnAnswersAsEtcdDoes`, once | etcd starts a watch before it notes `prev_kv`, and left that out of a replay's first event. | The test reads such a value from etcd, and compares Cairn's with it. It passes with every one taken out of etcd's events. |
+| `TestTheHeadOfARecoveryOfVotersIsRefused…`, once, at a load of 250 | A takeover came between its look at the leader and its pause, so it woke a follower. | It wakes the holder of the head that it puts back. |
+| `TestRoutesRideOutARandomMixOfFaults`, once | Its pauses, one after another, left a node without a leader for 3 s. Two calls whose own deadlines of under 205 ms then ended were told the cause, as the manual says. The test knew such an end only by the plain words. | That story alone knows both. In the others this refusal still fails the test. |
 
 A second reader found the second change as strict. The first could have passed with nothing left to keep, so it also checks that after the kills.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,14 +37,15 @@ func TestARebuiltHeadIsRefusedOnceALeaderHasSleptThroughItsUndoingWhateverTheClo
 // undoBehindTheLeadersBack pauses every node for a recovery and its undoing, lets the leader go on, and puts the recovery's head back.
 func (s *lossScene) undoBehindTheLeadersBack(recover func() (recovered []byte)) {
 	s.writeSome("early")
-	leader, err := s.Leader(s.ctx)
-	s.must(err)
 	for _, n := range s.Nodes() {
 		n.Pause()
 	}
 	// A put may still be on its way, and the command waits until the head stands still.
 	s.requireRefusal("", "no\n")
 	before := s.readHead()
+	h, err := head.Decode(before)
+	s.must(err)
+	leader := s.Nodes()[slices.IndexFunc(s.Nodes(), func(n *cluster.Node) bool { return n.Name == h.Holder.Name })]
 	recovered := recover()
 	s.replaceHead(before)
 

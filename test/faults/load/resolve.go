@@ -25,6 +25,7 @@ func (l *Load) sendImpatiently(e *endpoint, r *request) {
 	ctx, cancel := context.WithTimeout(l.ctx, 100*time.Microsecond<<rand.N(12))
 	err := r.perform(ctx, e.once.Client)
 	unknown, inDoubt := errors.AsType[*client.UnknownError](err)
+	r.Impatient = !inDoubt
 	r.CalledOff = !inDoubt && err != nil && errors.Is(err, ctx.Err())
 	cancel()
 	fenceSent := false

@@ -134,6 +134,7 @@ type Op struct {
 	Lease      int64 // the key lease that it names, if any
 	TTL        time.Duration
 	CalledOff  bool // it failed by its client's own deadline, or own Resolve
+	Impatient  bool // it has a deadline of under a quarter of a second, and was not in doubt at that
 
 	Outcome   Outcome
 	Error     string
