@@ -40,6 +40,9 @@ var errMoved = fmt.Errorf("%w, or by a move to another bucket", errSuperseded)
 // screenHead keeps a closed head from the replica, and one of another home. Without that head's ETag no put of this process can land.
 func (e *env) screenHead(v head.Version, err error) (head.Version, error) {
 	if err == nil && v.Moved != (head.Move{}) {
+		if loss := e.head.Load().Mark().Check(&v.Head); loss != nil { // it has been copied here, and the node must halt with its keys
+			return head.Version{}, loss
+		}
 		e.end(errMoved)
 		return head.Version{}, identity.ErrMoved
 	}
@@ -128,7 +131,10 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 		}
 		switch id, err := identity.Read(ctx, p.archive, before.Head.Cluster); {
 		case errors.Is(err, identity.ErrMoved): // by an earlier release, which left the head open
-			p.end(errMoved)
+			// The closing of the last home may have been copied here.
+			if _, err := p.archive.CheckedHead(ctx, before.Head.Mark()); err == nil && id == p.identity {
+				p.end(errMoved)
+			}
 		case err == nil && id != 0 && id != p.identity:
 			p.logger.Error("the bucket was adopted while this node ran; restart every node that ran then, and the clients")
 		case err == nil && id != 0, err != nil && !errors.Is(err, identity.ErrCopy):

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -47,6 +48,22 @@ func TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting(t *testing.T) {
 		}
 		if records, err := store.List(ctx, objname.NodesPrefix); len(records) != 1 {
 			t.Errorf("the records are %v: %v", records, err)
+		}
+	}
+}
+
+// A job that goes on copying brings the original's closed head to the new home. A node that ended would drop what may be the only copy.
+func TestAClosedHeadEndsANodeOnlyIfItIsNoRollback(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	closed := head.Version{Head: *m.head.Load()}
+	closed.Moved.To = "s3://bucket/moved"
+	for puts, want := range []error{identity.ErrMoved, head.RolledBack} {
+		var ended bool
+		m.end = func(error) { ended = true }
+		m.head.Load().Counter += uint64(puts)
+		if _, err := (*env)(m).screenHead(closed, nil); !errors.Is(err, want) || ended != (puts == 0) {
+			t.Errorf("after %d puts it got %v, and ended: %t", puts, err, ended)
 		}
 	}
 }
