@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 type probed interface {
@@ -112,6 +113,15 @@ func TestAProxyLetsACallFinishAsTheLastNodeStops(t *testing.T) {
 
 func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage(t *testing.T) {
 	t.Parallel()
+	drainSlowly(t, false)
+}
+
+func TestNoNodeThatStartsAfterAnOutageIsReadyUntilTheBucketHasItsWrites(t *testing.T) {
+	known.SlowBug(t, "ledger-5", "a node is ready with the bucket")
+	drainSlowly(t, true)
+}
+
+func drainSlowly(t *testing.T, afterACrash bool) {
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
 	leader, err := c.Leader(ctx)
 	must(t, errors.Join(err, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors})))
@@ -123,6 +133,14 @@ func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage(t *testing.T) {
 	}
 	for _, n := range c.Nodes() {
 		awaitUnready(t, n, "the bucket fails every put")
+	}
+	if afterACrash {
+		for _, n := range c.Nodes() {
+			n.Kill()
+		}
+		for _, n := range c.Nodes() {
+			must(t, n.Start())
+		}
 	}
 	must(t, c.Emulator().Set(ctx, emulator.Settings{BytesPerSecond: 500_000}))
 	must(t, cluster.Await(ctx, "some node to be ready", func(ctx context.Context) (err error) {
@@ -137,4 +155,27 @@ func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage(t *testing.T) {
 	if must(t, err); h.Tip.Revision < revision {
 		t.Errorf("a node is ready with the bucket at revision %d of %d", h.Tip.Revision, revision)
 	}
+}
+
+func TestANodeBehindASlowLinkIsNotReadyOnceItHasLostItsVote(t *testing.T) {
+	known.SlowBug(t, "lag-1", "is still ready")
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Proxies: true})
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	slow, session := c.Others(leader)[0], clustertest.Client(t, leader.ClientAddress)
+	c.LimitLink(leader, slow, 100_000)
+	for range 200 {
+		_, err := session.Put(ctx, "key", randomText(50_000))
+		must(t, err)
+	}
+	_, err = c.AwaitHead(ctx, "the slow node to lose its vote", func(h head.Head) bool { return !h.Voters.Names(slow.Name) })
+	must(t, err)
+	soon, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	must(t, cluster.Await(soon, "it to say so", func(context.Context) error {
+		if _, err := slow.Get(ctx, "/readyz"); err == nil {
+			return errors.New("it is still ready")
+		}
+		return nil
+	}))
 }
