@@ -6,6 +6,6 @@
 
 **Fix.** The payment stays until a response of that cost has passed, or for a minute, since its watch may have been canceled.
 
-**Cost.** A stream may hold that memory for a minute in vain.
+**Cost.** A quiet stream held that memory for ever, so [doors-1](bug-doors-1-paid-ahead-for-ever.md) has replaced this fix.
 
 **Test.** `TestAWatchInFragmentsGetsPastALargeRevisionBesideABusyOne` in internal/server/proxy failed before.

@@ -43,7 +43,7 @@ const (
 	entryBytes = 32
 	// A caller that has read next to nothing for unreadTimeout has stopped.
 	unreadTimeout = 5 * time.Second
-	// paidAheadFor is time for a replay to reach the response again. It may never come, if its watch is canceled.
+	// paidAheadFor is time for a replay to reach a response again.
 	paidAheadFor = time.Minute
 	// roomPauseMax is the longest that the first of an address's streams waits before it asks for memory again.
 	roomPauseMax = 250 * time.Millisecond
@@ -86,9 +86,8 @@ type outbox struct {
 	call    *grpcserver.Call
 	sender  sync.WaitGroup // of the goroutine that empties the queue, while there is one
 
-	// These four belong to whoever reads from the node.
-	wanted          int64 // the cost of the responses for which it was last shed, until they have come
-	wantedAt        time.Time
+	// These three belong to whoever reads from the node.
+	lacked          shortfall
 	announced, paid int64 // the cost of the responses that are on their way, and what is held for them
 
 	mu       sync.Mutex // guards what follows
@@ -96,6 +95,15 @@ type outbox struct {
 	queued   int64      // its cost
 	requests int64      // what is held for those
 	closed   bool
+}
+
+// A shortfall is what a stream was last shed for. Those responses may never come, as when their watch is canceled, so
+// what it pays ahead is given back after any response. If they come all the same, it pays for them all at the first.
+type shortfall struct {
+	cost    int64       // of those that had been announced
+	payment int64       // which allows for more fragments
+	at      time.Time   // when that was first made, or zero once they have come
+	refund  *time.Timer // gives it back if nothing comes, or is nil
 }
 
 // open returns an outbox for a call, which the caller must close. The JSON gateway's callers share an account.
@@ -148,12 +156,30 @@ func (o *outbox) Keep(requestBytes int) bool {
 
 // TryExpect implements failover.Outlet.
 func (o *outbox) TryExpect(bytes int64) bool {
+	o.stopRefund()
 	announced := o.announced + responseCopies*bytes
-	if announced > o.paid && !o.take(announced-o.paid) {
+	due := max(announced, o.foreseen())
+	if due > o.paid && !o.take(due-o.paid) {
 		return false
 	}
-	o.announced, o.paid = announced, max(o.paid, announced)
+	o.announced, o.paid = announced, max(o.paid, due)
 	return true
+}
+
+// foreseen returns the payment for the responses that o was shed for, or 0 if they are no longer expected.
+func (o *outbox) foreseen() int64 {
+	if time.Since(o.lacked.at) >= paidAheadFor {
+		return 0
+	}
+	return o.lacked.payment
+}
+
+// stopRefund adds what o has paid ahead to paid, unless that has been given back.
+func (o *outbox) stopRefund() {
+	if o.lacked.refund != nil && o.lacked.refund.Stop() {
+		o.paid += o.lacked.payment
+	}
+	o.lacked.refund = nil
 }
 
 // expect pays for a response that node has announced.
@@ -162,14 +188,18 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 		return
 	}
 	// The fragments of a response are held until the last. If it asked only for those so far, it might start over for each.
-	wanted := o.announced + responseCopies*bytes
-	needed := wanted + o.paid
+	cost, foreseen := o.announced+responseCopies*bytes, o.foreseen()
+	payment := max(cost+o.paid, foreseen)
 	failover.Shed(node)
 	o.forget()
 	o.sender.Wait()
-	if o.awaitRoom(ctx, needed) == nil {
-		o.paid, o.wanted, o.wantedAt = needed, wanted, time.Now()
+	if o.awaitRoom(ctx, payment) != nil {
+		return
 	}
+	if payment > foreseen {
+		o.lacked = shortfall{cost: cost, payment: payment, at: time.Now()}
+	}
+	o.lacked.refund = time.AfterFunc(paidAheadFor, func() { o.account.Release(quota.Bytes, payment) })
 }
 
 // awaitRoom takes bytes, behind the earlier streams of its connection and then behind one of each other connection from its address.
@@ -196,21 +226,21 @@ func (o *outbox) awaitRoom(ctx context.Context, bytes int64) error {
 // Dropped implements failover.Outlet.
 func (o *outbox) Dropped() { o.forget() }
 
-// forget gives back what was paid for announced responses.
+// forget gives back what was paid for responses to come.
 func (o *outbox) forget() {
+	o.stopRefund()
 	if o.paid > 0 {
 		o.account.Release(quota.Bytes, o.paid)
 	}
-	o.announced, o.paid, o.wanted = 0, 0, 0
+	o.announced, o.paid = 0, 0
 }
 
-// passed is forget after a response, unless that has only overtaken those for which the stream has paid ahead.
+// passed is forget after a response.
 func (o *outbox) passed() {
-	if o.announced < o.wanted && time.Since(o.wantedAt) < paidAheadFor {
-		o.announced = 0
-	} else {
-		o.forget()
+	if o.announced >= o.lacked.cost {
+		o.lacked.at = time.Time{}
 	}
+	o.forget()
 }
 
 // TryPass implements failover.Outlet.

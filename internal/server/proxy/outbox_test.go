@@ -398,3 +398,36 @@ func TestAQuietObserverThatHasMovedHoldsNoneOfTheProxysMemory(t *testing.T) {
 		must(t, err)
 	}
 }
+
+// The proxy has room for one of these events at a time, so most streams are waiting for theirs when their watches are canceled.
+func TestStreamsGoOnThoughTheResponsesThatTheyWaitedForNeverCome(t *testing.T) {
+	t.Parallel()
+	writer, conn := startSmall(t, 1<<20)
+	streams := make([]pb.Watch_WatchClient, 10)
+	for i := range streams {
+		streams[i] = openWatch(t, conn, &pb.WatchCreateRequest{Key: key})
+		must(t, streams[i].Send(createRequest(&pb.WatchCreateRequest{Key: []byte("other")})))
+		must(t, errorOf(streams[i].Recv()))
+	}
+	must(t, errorOf(writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))))
+	time.Sleep(300 * time.Millisecond) // a slow machine can only make it pass
+	for _, stream := range streams {
+		must(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: new(pb.WatchCancelRequest)}}))
+	}
+	must(t, errorOf(writer.Put(t.Context(), "other", "")))
+	defer time.AfterFunc(time.Minute, func() { conn.Close() }).Stop()
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for _, stream := range streams {
+		readers.Go(func() {
+			for {
+				if r, err := stream.Recv(); err != nil {
+					t.Error("its other watch got no event:", err)
+					return
+				} else if len(r.Events) > 0 && string(r.Events[0].Kv.Key) == "other" {
+					return
+				}
+			}
+		})
+	}
+}
