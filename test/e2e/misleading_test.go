@@ -116,13 +116,18 @@ func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAnOutage(t *testing.T) {
 	drainSlowly(t, false)
 }
 
+func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAShortOutage(t *testing.T) {
+	t.Parallel()
+	drainSlowly(t, false, "--flush-interval", "20s", "--lease", "2m")
+}
+
 func TestNoNodeThatStartsAfterAnOutageIsReadyUntilTheBucketHasItsWrites(t *testing.T) {
 	known.SlowBug(t, "ledger-5", "a node is ready with the bucket")
 	drainSlowly(t, true)
 }
 
-func drainSlowly(t *testing.T, afterACrash bool) {
-	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
+func drainSlowly(t *testing.T, afterACrash bool, flags ...string) {
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: flags})
 	leader, err := c.Leader(ctx)
 	must(t, errors.Join(err, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors})))
 	session, revision := clustertest.Client(t, leader.ClientAddress), int64(0)

@@ -166,7 +166,7 @@ func (v *nodeState) backlogProblem() Problem {
 
 // outageLasts reports whether what is confirmed now may be kept from the bucket.
 func (v *nodeState) outageLasts() bool {
-	return v.leaseProblem().Level > 0 || v.leaderProblem().Level >= Unsafe || v.BucketFailing && v.bucket.Level > 0
+	return v.leaseProblem().Level > 0 || max(v.leaderProblem().Level, v.bucket.Level) >= Unsafe || v.BucketFailing && v.bucket.Level > 0
 }
 
 // leaderProblem is how a follower knows, since it seldom writes to the bucket itself.
