@@ -1,13 +1,8 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
-)
+import "testing"
 
 func TestAFollowerCatchesUpInAnOutageThoughEachChunkHasOneWrite(t *testing.T) {
-	known.Bug(t, "outage-2", "does not serve")
 	tellOfCatchingUpFromTheSpill(t, 2<<10)
 }
 
@@ -27,4 +22,9 @@ func tellOfCatchingUpFromTheSpill(t *testing.T, chunkBytes int64) {
 		w.awaitService(serviceLimit, away)
 		heal()
 	})
+}
+
+func init() {
+	mistakes = append(mistakes, mistake{name: "a fetch is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
+		{"replication/protocol/spill.go", "spillReadsMax = 32", "spillReadsMax = 1"}}})
 }

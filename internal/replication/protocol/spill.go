@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -60,6 +61,17 @@ func (s *spill) chunkAfter(index entry.Index) (c spilledChunk, ok bool) {
 		return spilledChunk{}, false
 	}
 	return s.chunks[i], true
+}
+
+// runAfter returns that chunk, and those after it that still fit the room.
+func (s *spill) runAfter(index entry.Index, room int64) (run []head.Chunk) {
+	for c, ok := s.chunkAfter(index); ok && len(run) < spillReadsMax; c, ok = s.chunkAfter(c.Last.Index) {
+		if room -= c.size; room < 0 && len(run) > 0 {
+			break
+		}
+		run = append(run, c.Chunk)
+	}
+	return run
 }
 
 // resumeSpill takes over the chunks that an earlier process spilled, and makes the log start after them.
@@ -163,20 +175,37 @@ func (m *Machine) chunkSpilled(c head.Chunk, size int64, err error) {
 	s.trim(m.head.Tip.Index)
 }
 
-// sendSpilled answers a Fetch from the spill. It reads one chunk at a time for each peer.
+// spillReadsMax bounds the chunks that are read at once for a peer.
+const spillReadsMax = 32
+
+// sendSpilled answers a Fetch from the spill, one at a time for each peer. It sends as many chunks
+// as fit a message, since a peer that got less than a round trip's writes would never catch up.
 func (m *Machine) sendSpilled(p *peer, f *Fetch) {
-	c, ok := m.spill.chunkAfter(f.After.Index)
-	if !ok || p.readingSpill {
+	run := m.spill.runAfter(f.After.Index, min(m.WindowBytes, m.BacklogBytes)/2)
+	if len(run) == 0 || p.readingSpill {
 		return
 	}
 	p.readingSpill = true
-	m.env.ReadSpilled(c.Chunk, f.After.Index, func(entries []*entry.Entry, err error) {
+	parts, reads := make([][]*entry.Entry, len(run)), make([]request, len(run))
+	for i, c := range run {
+		reads[i] = func(answered func(error)) {
+			m.env.ReadSpilled(c, max(f.After.Index, c.After.Index), func(entries []*entry.Entry, err error) {
+				if err == nil {
+					parts[i] = entries
+				}
+				answered(err)
+			})
+		}
+	}
+	together(reads, func(err error) {
 		p.readingSpill = false
 		if err != nil {
 			m.logger.Warn("cannot read the backlog from the disk for another node", "node", p.name, "error", err)
-			return
+			parts = parts[:slices.IndexFunc(parts, func(part []*entry.Entry) bool { return part == nil })]
 		}
-		m.env.Send(p.name, &Fetched{Attempt: f.Attempt, Entries: entries, Spilled: true})
+		if len(parts) > 0 {
+			m.env.Send(p.name, &Fetched{Attempt: f.Attempt, Entries: slices.Concat(parts...), Spilled: true})
+		}
 	})
 }
 
