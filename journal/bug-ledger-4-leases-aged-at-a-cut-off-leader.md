@@ -8,12 +8,18 @@
 
 **Fix.** It also stands still while the leader hears no quorum of the head's voters.
 
-**A bug of that fix, quorum-5, is open.** An independent test kept both followers stalling, and an abandoned lease of 10 s lasted 54 s at a leader that served.
-`TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` is marked.
+**A bug of that fix, quorum-5.** An independent test kept both followers stalling, and an abandoned lease of 10 s lasted 54 s at a leader that served.
 
 **Tried, and undone.** The clock ran if the leader had seen the head since. A further test (last-1) then refused puts, so that no follower could take over, and a held lease ended. That is worse than a late expiry.
-To run it only after a put has landed is left to try.
 
-**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or the voters are emptied.
+**Fix of quorum-5** (`goesOnAlone`). The clock runs without a quorum only if the leader's newest head was put without one, the next put is not overdue, and the head has been seen in the last three seconds.
+That put must have been sent after the followers had time to bid. The finder's lease of 10 s now lasts 14 s, and last-1's held lease stays.
 
-**Test.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage` in test/sim, with a planted mistake.
+**What failed.** At first any such put counted. A sweep of the moment at which puts begin to be refused then lost a held lease in 5 runs of 768, all with 2 s puts: the leader's got through, and the bids did not.
+To ask for two puts in a row lost none, but an idle leader took too long to make them.
+
+**Not built.** To credit the time only once the next put has landed would make the clock jump, and so shorten leases that were renewed meanwhile.
+
+**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or a put has landed. If an outage begins after that put, the clock runs until the leader notices, for about three seconds. Without voters it runs for longer.
+
+**Tests.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage`, `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffWhilePutsAreRefused` and `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` in test/sim, with planted mistakes.

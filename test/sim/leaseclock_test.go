@@ -3,16 +3,22 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // Its leader lease still runs, and the followers cannot take over.
 func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage(t *testing.T) {
+	tellOfAHeldKeyLeaseAtALeaderThatIsCutOff(t, bucketOutage)
+}
+
+func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffWhilePutsAreRefused(t *testing.T) {
+	tellOfAHeldKeyLeaseAtALeaderThatIsCutOff(t, refusedPuts)
+}
+
+func tellOfAHeldKeyLeaseAtALeaderThatIsCutOff(t *testing.T, outage fault) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader, follower := w.quietKeyLease(5*second), w.holder(), w.follower()
 		w.keepRenewing(follower, l, 2*second)
-		heal, reconnect := bucketOutage(w, nil), w.isolate(leader)
+		heal, reconnect := outage(w, nil), w.isolate(leader)
 		w.runFor(7 * second)
 		reconnect()
 		w.runFor(second)
@@ -23,8 +29,34 @@ func TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage(t *testing.T) {
 	})
 }
 
+// The leader's last put gets through, and the followers' bids come too late.
+func TestAHeldKeyLeaseOutlastsATakeoverThatASlowBucketCutsShort(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, leader, follower := w.quietKeyLease(2*second), w.holder(), w.follower()
+		renew := func(d time.Duration) {
+			for end := w.now + d; w.now < end; w.runFor(100 * ms) {
+				follower.process.renewKeyLease(l, ages)
+			}
+		}
+		renew(3 * second)
+		for last := w.head.Counter; w.head.Counter == last; {
+			renew(100 * ms)
+		}
+		renew(w.config.Lease/3 - 800*ms)
+		setWeather(weather{slowWrites: 2 * second}, w.nodes...)
+		reconnect := w.isolate(leader)
+		renew(second)
+		heal := refusedPuts(w, nil)
+		renew(7 * second)
+		reconnect()
+		heal()
+		renew(7 * second)
+		w.idle = false
+		w.expect(l.alive, "the key lease has lasted")
+	})
+}
+
 func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T) {
-	known.Bug(t, "quorum-5", "the key lease has expired")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader := w.quietKeyLease(10*second), w.holder()
 		for end := w.now + 2*l.ttl; w.now < end; w.runFor(100 * ms) {
@@ -68,5 +100,11 @@ func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 
 func init() {
 	mistakes = append(mistakes, mistake{name: "key leases age at a leader that is cut off", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
-		{"replication/replica/decide.go", "r.CutOff() || ", ""}}})
+		{"replication/replica/decide.go", "r.CutOff() || ", ""}}},
+		mistake{name: "key leases age at a leader that can only read the head", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
+			{"replication/protocol/contact.go", "l.solitude.proved && ", ""}}},
+		mistake{name: "key leases age only with a quorum", story: "TestAnAbandonedKeyLeaseEndsAtALeader", edits: []edit{
+			{"replication/protocol/contact.go", "l.solitude.proved && ", "false && "}}},
+		mistake{name: "key leases age after a put that the followers could not match", story: "TestAHeldKeyLeaseOutlastsATakeover", edits: []edit{
+			{"replication/protocol/contact.go", "+took", "+took*0"}}})
 }
