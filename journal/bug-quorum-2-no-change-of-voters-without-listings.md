@@ -1,13 +1,16 @@
 # quorum-2: The voters do not change while the bucket refuses listings
 
-**Open.** **Found by** an independent test of the fixes, with real processes. 13136ef0 passes it.
+**Found by** an independent test of the fixes, with real processes. 13136ef0 passes it.
 
 **How it shows.** Gets and puts work, and listings fail. A voter dies, and no learner takes its seat. When a second dies, the cluster stops until listings work again.
 
-**Cause,** by reading. Since [N10's fix](bug-known-N10-a-head-put-back-twice.md), each change of voters is announced with a listing of the records. [N13's](bug-known-N13-a-rollback-with-the-records.md) adds one of the chunks.
+**Cause.** Since [N10's fix](bug-known-N10-a-head-put-back-twice.md), each change of voters was announced with a listing of the records. [N13's](bug-known-N13-a-rollback-with-the-records.md) added one of the chunks. The rehearsal of a change made both too.
 
-**Why those fixes stay.** Without them a rollback loses confirmed writes. This loses none, and a takeover has always needed a listing.
+**Fix** (`vouchedSinceTold`). If the head is in place and the records cannot be read, the leader asks its voters. A quorum that has not sealed *after its record has landed* shows that any rival will bid later, and so find that record.
+N10's shortcut went by a quorum that had answered *before* the record landed, and is still one of the model's mistakes. The rehearsal lists only if no quorum answers, or the change leaves no voters.
 
-**Left to try.** Get the known nodes' records by name. That would miss a rival of which the leader has never heard. Nothing was built.
+**Not built.** To get the known nodes' records by name would miss a rival of which the leader has never heard.
 
-**Test.** `TestALearnerTakesAnEmptySeatThoughTheBucketRefusesListings` in test/sim is marked.
+**Cost.** A round trip to the voters, after a listing has failed. A takeover, and a leader without a quorum, need a listing as they always have.
+
+**Tests.** `TestALearnerTakesAnEmptySeatThoughTheBucketRefusesListings` and `TestALeaderThatCannotListGoesByNoHeadThatWasAwayForAMoment` in test/sim, each with a planted mistake. The model of announcements has the new step, with any number of rollbacks.

@@ -141,8 +141,8 @@ func (r announceRules) passes(s *announceState, p, passed int8, waited bool) boo
 
 func (r announceRules) announcing(s *announceState, p int8, step announceStep) {
 	a := s.process[p]
+	sealed := s.process[1].sent || s.process[2].sent
 	step(p, "lands its head", a.sent && !a.landed && s.head == a.base, func(n *announceState, a *announcer) {
-		sealed := s.process[1].sent || s.process[2].sent
 		n.head, a.landed, a.vouched = p+1, true, p == 0 && r.quorumVouches && !sealed
 	})
 	step(p, "lands its record", a.landed && !a.told, func(n *announceState, a *announcer) {
@@ -151,6 +151,7 @@ func (r announceRules) announcing(s *announceState, p int8, step announceStep) {
 			a.wonBefore[q] = q > 0 && s.process[q].landed
 		}
 	})
+	step(p, "is vouched for after its record has landed", p == 0 && a.told && !sealed, func(_ *announceState, a *announcer) { a.vouched = true })
 	// All that clocks ensure is that the wait outlasts every window which began before it.
 	outlasted := true
 	for q, won := range a.wonBefore {

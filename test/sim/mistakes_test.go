@@ -217,7 +217,7 @@ var mistakes = []mistake{
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
 		{"format/head/mark.go", "if older || different || k.hasOtherHolder(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
-		{"replication/protocol/halt.go", "if withRecords {", "if false {"}}},
+		{"replication/protocol/halt.go", "if !withRecords {", "if true {"}}},
 	{name: "a leader that is cut off puts the head before it has read it", story: "TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall", edits: []edit{
 		{"replication/protocol/lease.go", "l != nil && l.now >= l.backedAt+l.ProgressTimeout", "false"}}},
 	{name: "a put that has landed needs no witness", story: "TestALeaderWhosePutWasOnItsWay", edits: []edit{
@@ -252,8 +252,8 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
 		{"storage/archive/roster/records.go", "o.ETag == after[o.Name].ETag", `after[o.Name].ETag != ""`}}},
-	{name: "a check that got one of its reads is repeated at once", story: "TestAThrottledWinnerLeavesRoom", edits: []edit{
-		{"replication/protocol/announce.go", "if split {", "if false {"},
+	{name: "a check always needs both of its reads at once", story: "TestAThrottledWinnerLeavesRoom", edits: []edit{
+		{"replication/protocol/announce.go", "inTurn := a.split", "inTurn := false"},
 	}},
 	{name: "the records that were read are forgotten", story: "TestAThrottledWinnerKeeps", edits: []edit{
 		{"storage/archive/roster/records.go", "a.NoteNode(head.NodeVersion{Node: n, ETag: etag})", ""}}},

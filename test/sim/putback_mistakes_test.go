@@ -8,18 +8,24 @@ func init() {
 			{"replication/protocol/announce.go", announceReadsRecords, `map[bool]func(bool, string, func(bool, error)){
 				false: l.learnNodes, true: func(_ bool, _ string, done func(bool, error)) { done(true, nil) },
 			}[l.serving() && l.quorumBacks()](!a.checked, "", func(final bool, err error) {`}}},
+		mistake{name: "voters that vouched before the record landed do for the records", story: "TestALeaderThatCannotListGoesByNoHead", edits: []edit{
+			{"replication/protocol/announce.go", "probe: n.toldProbe", "probe: n.probe"}}},
+		mistake{name: "no change of the voters does without the records", story: "TestALearnerTakesAnEmptySeatThoughTheBucketRefuses", edits: []edit{
+			{"replication/protocol/announce.go", "!n.unlisted", "true"}}},
 		mistake{name: "a leader that was away reads only the records", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
-			{traces, "m.trace(copies, answered)", "answered(nil)"}}},
+			{traces, "rest = m.traces(1, true)", ""}}},
 		mistake{name: "a leader that has just heard its voters looks for no successor", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
 			{traces, "len(h.Voters) == 0 && l.unrivalled()", "l.backed()"}}},
 		mistake{name: "a candidate looks only once it has won", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{
-			{traces, "m.trace(copies, func(error) { answered(nil) })", "answered(nil)"}}},
+			{traces, "rest = []request{", "_ = []request{"}}},
 		mistake{name: "a node that starts looks for no successor", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{
 			{"storage/archive/loss.go", "c.Last.Index != 0", "false"}}},
 		mistake{name: "a winner that was cut off looks at no index", story: "TestVotersThatWereCutOffDoNotTakeOverPast", edits: []edit{
 			{traces, "if away {", "if away && m.leader == nil {"}}},
 		mistake{name: "a winner needs all its listings at once", story: "TestAThrottledStandbyTakesOver", edits: []edit{
 			{traces, "through = k.answered + 1", "through = len(requests)"}}},
+		mistake{name: "an attempt begins again if any of its reads fails", story: "TestTheLastOfTwoVotersTakesOver", edits: []edit{
+			{"replication/protocol/hedge.go", "if m.now < end {", "if m.now < end && false {"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{
 			{"storage/archive/successor.go", "if prefixes == nil {", "if true {"}}},
 		mistake{name: "an entry of a winner's own epoch is no trace", story: "TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecords", edits: []edit{

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // leaveOldRecords puts those of nodes that came and went, of which no running process has heard.
@@ -75,7 +74,6 @@ func TestAThrottledStandbyTakesOver(t *testing.T) {
 }
 
 func TestTheLastOfTwoVotersTakesOverOnAThrottledBucket(t *testing.T) {
-	known.Bug(t, "traces-1", "does not serve")
 	tell(t, usualPlan(2, 3), func(w *world) {
 		old := w.holder()
 		old.process.pause()
@@ -274,11 +272,29 @@ func TestALeaderThatIsKilledDuringAPutOfTheHeadCostsOneMoreTrip(t *testing.T) {
 	})
 }
 
+// The follower cannot know that its leader has the longer timeout.
 func TestTheLeaderOfTwoVotersOutlastsACutFromTheOther(t *testing.T) {
-	known.Bug(t, "seeds-1", "does not serve")
-	for _, seed := range []uint64{640022795, 640025302} {
-		if _, err := runSeed(seed, nil); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
+	p := usualPlan(2, 3)
+	short := p.config.LeaderTimeout
+	p.config.LeaderTimeout, p.config.BucketTimeout = 5*second, second
+	tell(t, p, func(w *world) {
+		leader, follower := w.holder(), w.follower()
+		follower.leaderTimeout = short
+		follower.stop(follower.start)
+		w.runFor(second)
+		w.awaitHealth()
+		w.idle = true
+		w.runFor(6 * second)
+		w.afterRenewal()
+		epoch, heal := w.head.Epoch, w.isolate(follower)
+		w.runFor(8 * second)
+		w.expect(w.holder() == leader && w.head.Epoch == epoch, "the leader is the same")
+		heal()
+		w.idle = false
+	})
+}
+
+func init() {
+	mistakes = append(mistakes, mistake{name: "a silent voter passes for one on a slow link", story: "TestTheLeaderOfTwoVotersOutlastsACut", edits: []edit{
+		{"replication/protocol/voters.go", " || l.silentFor(p) >= l.voterTimeout()", ""}}})
 }

@@ -15,6 +15,14 @@ import (
 
 // All of it happens within the half second for which the leader counts on its only other voter.
 func TestALeaderGoesByNoHeadThatWasAwayForAMomentWhileARivalServed(t *testing.T) {
+	tellOfAHeadThatWasAwayForAMoment(t, false)
+}
+
+func TestALeaderThatCannotListGoesByNoHeadThatWasAwayForAMoment(t *testing.T) {
+	tellOfAHeadThatWasAwayForAMoment(t, true)
+}
+
+func tellOfAHeadThatWasAwayForAMoment(t *testing.T, refusesLists bool) {
 	p := rollbackPlan(3)
 	p.bucketLatency = 4 * ms
 	tell(t, p, func(w *world) {
@@ -31,7 +39,7 @@ func TestALeaderGoesByNoHeadThatWasAwayForAMomentWhileARivalServed(t *testing.T)
 			}
 			return len(w.head.Voters) == 3
 		})
-		leader.weather.slowRecord = 380 * ms
+		leader.weather.slowRecord, leader.weather.refusesLists = 380*ms, refusesLists
 		newest := w.head
 		w.runFor(20 * ms)
 		w.replaceHead(before)
@@ -42,6 +50,7 @@ func TestALeaderGoesByNoHeadThatWasAwayForAMomentWhileARivalServed(t *testing.T)
 		w.replaceHead(newest)
 		w.forked = true
 		served := w.probe(2*second, []*node{leader})
+		leader.weather.refusesLists = false
 		w.runFor(2 * second)
 		w.expect(!served(leader) && leader.process.replica.Halted() != nil, "the leader has halted")
 	})
@@ -338,7 +347,6 @@ func TestAFirstWinnerStaysHaltedThoughTheSecondBranchHasOvertakenIt(t *testing.T
 }
 
 func TestALearnerTakesAnEmptySeatThoughTheBucketRefusesListings(t *testing.T) {
-	known.Bug(t, "quorum-2", "does not serve")
 	tell(t, usualPlan(4, 3), func(w *world) {
 		leader := w.holder()
 		voters, _ := w.votersAndLearner()

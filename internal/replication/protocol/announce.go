@@ -17,7 +17,8 @@ type announcement struct {
 	announced bool
 	checked   bool
 	checkAt   MonoTime // not before
-	splits    int      // checks in which one read was answered and the other was not
+	split     bool     // in some check one read was answered and the other was not
+	unlisted  bool     // in some check the head was in place, and the records could not be read
 }
 
 // announce reports whether the head with that counter is announced, and sees to the reads.
@@ -36,33 +37,34 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	)
 	answered := func() {
 		if answers++; answers == 2 {
-			a.checked, a.checkAt = true, l.now+l.pauseAfterCheck(a, gotRecords != (inPlace != nil))
+			a.checked, a.checkAt = true, l.now+max(l.listPause(), l.Heartbeat)
+			a.split = a.split || gotRecords != (inPlace != nil)
+			a.unlisted = a.unlisted || inPlace != nil && !gotRecords
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
-	l.learnNodes(!a.checked, "", func(final bool, err error) {
-		listed = final
-		gotRecords = err == nil
-		answered()
-	})
-	l.readCheckedHead(false, func(v head.Version, usable bool) {
+	gotHead := func(v head.Version, usable bool) {
 		if usable {
 			l.learnHead(v) // which deposes this leader, unless the head is its own
 			inPlace = &v.Head
 		}
 		answered()
-	})
-	return false
-}
-
-// pauseAfterCheck returns the time until the next. A check needs both of its reads. If it were repeated
-// at once on a bucket that throttles, one of them would take each read that is allowed, for ever.
-func (l *leader) pauseAfterCheck(a *announcement, split bool) MonoTime {
-	if split {
-		a.splits++
-		l.readFailures = max(l.readFailures, 1) // the next has no copies
 	}
-	return max(l.readPause(), min(l.Heartbeat<<min(2*a.splits, 8), 2*l.commonSilence))
+	inTurn := a.split // a bucket that throttles may never answer both at once
+	l.learnNodes(!a.checked, "", func(final bool, err error) {
+		listed = final
+		gotRecords = err == nil
+		answered()
+		if inTurn && gotRecords {
+			l.fetchHead(l.insist, l.expectHead(false), gotHead)
+		} else if inTurn {
+			answered()
+		}
+	})
+	if !inTurn {
+		l.readCheckedHead(false, gotHead)
+	}
+	return false
 }
 
 // announcing reports whether clients wait for this leader to announce its win, or a head that has landed.
@@ -118,13 +120,25 @@ func (l *leader) listForWin() {
 	}
 	l.learnNodes(true, except, func(final bool, err error) {
 		w.listed, w.afterNotice = w.listed || err == nil, noticed && final
-		w.listAt = l.now + max(l.readPause(), min((l.now-l.since)/16, l.BucketTimeout))
+		w.listAt = l.now + max(l.listPause(), l.winnersPause())
 		if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
 			w.warnAt = l.now + l.Lease
 			l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
 				"and no older head has been put back, delete that record", "error", err)
 		}
 	})
+}
+
+// winnersPause returns the least time between a winner's attempts at a read.
+func (l *leader) winnersPause() MonoTime { return min((l.now-l.since)/32, l.BucketTimeout) }
+
+// listPause is readPause, but stays short at first while the very listing of the records is refused. A bucket
+// that throttles gives each read that it allows to whoever asks next, and the nodes also read it for their clients.
+func (l *leader) listPause() MonoTime {
+	if l.listRefused {
+		return min(l.readPause(), max(2*l.Heartbeat, l.winnersPause()))
+	}
+	return l.readPause()
 }
 
 // unopposed reports whether the records have nothing against the head that was won. Until then
@@ -189,5 +203,17 @@ func (l *leader) mayAdopt(n *landing) bool {
 		n.telling = true
 		l.recordNow()
 	}
-	return l.heard(&n.announcement, n.Counter)
+	return l.heard(&n.announcement, n.Counter) || l.vouchedSinceTold(n)
+}
+
+// vouchedSinceTold reports whether the voters make up for records that cannot be read. If they had not
+// sealed the epoch after this leader's record had landed, any rival bids later still, and so finds that record.
+func (l *leader) vouchedSinceTold(n *landing) bool {
+	if !n.unlisted || !l.win.announced || len(l.head.Voters) < 2 {
+		return false
+	}
+	if n.toldProbe == 0 {
+		n.toldProbe, l.probeWanted = l.probe+1, true
+	}
+	return l.votersVouch(&pendingRead{probe: n.toldProbe})
 }

@@ -118,14 +118,22 @@ func (m *Machine) readNodes(spacing time.Duration) {
 		return
 	}
 	m.listing, m.listedAt = true, m.now
-	m.learnNodes(false, "", func(bool, error) { m.listing = false })
+	attempt := m.readEvidence
+	if m.leader != nil {
+		attempt = m.readRecords // it wants addresses and petitions, and goes by no head on the strength of this
+	}
+	m.learnNodesBy(func(done func([]head.Node, error)) { attempt(1, "", done) }, func(bool, error) { m.listing = false })
 }
 
 // learnNodes reads the nodes' records and takes them in, and then calls done. The read
 // is final if nobody whom it does not show can serve without seeing what this node had told.
 func (m *Machine) learnNodes(awaited bool, except string, done func(final bool, err error)) {
+	m.learnNodesBy(func(done func([]head.Node, error)) { m.readEvidence(m.copies(awaited), except, done) }, done)
+}
+
+func (m *Machine) learnNodesBy(attempt func(func([]head.Node, error)), done func(final bool, err error)) {
 	announced, told, noticesOver := m.recorded != 0, m.told, m.now >= m.noticesEnd()
-	read(m, false, func(done func([]head.Node, error)) { m.readEvidence(m.copies(awaited), except, done) }, func(nodes []head.Node, err error) {
+	read(m, false, attempt, func(nodes []head.Node, err error) {
 		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // While clients wait for a request to the bucket, several copies of it are sent, and only the fastest counts.
 // A bucket that refuses reads may be throttling them. It then gets single copies, with growing pauses between.
@@ -27,6 +30,47 @@ func read[T any](m *Machine, awaited bool, request func(func(T, error)), done fu
 		}
 		done(answer, err)
 	})
+}
+
+// A repeat is a read that has failed, and waits to be made again.
+type repeat struct {
+	at   MonoTime
+	send func()
+}
+
+// insist makes the reads one after another, and repeats each that fails for up to a BucketTimeout.
+//
+// It is for the rest of an attempt whose first reads have succeeded. If that began again instead, on a bucket
+// that throttles, those would take each read that is allowed, for ever. To every rule a repeated read is a slow one.
+func (m *Machine) insist(reads []request, done func(error)) {
+	if len(reads) == 0 {
+		done(nil)
+		return
+	}
+	end := m.now + m.BucketTimeout
+	var answered func(error)
+	answered = func(err error) {
+		if err == nil {
+			m.insist(reads[1:], done)
+			return
+		}
+		m.repeats = append(m.repeats, repeat{m.now + m.Heartbeat, func() {
+			if m.now < end {
+				reads[0](answered)
+			} else {
+				done(err)
+			}
+		}})
+	}
+	reads[0](answered)
+}
+
+func (m *Machine) repeatReads() {
+	for len(m.repeats) > 0 && m.now >= m.repeats[0].at {
+		due := m.repeats[0]
+		m.repeats = slices.Delete(m.repeats, 0, 1)
+		due.send()
+	}
 }
 
 func (m *Machine) copies(awaited bool) int {

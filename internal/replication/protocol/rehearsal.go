@@ -8,7 +8,7 @@ import "github.com/cairn-kv/cairn/internal/format/head"
 //
 // This only delays, and so does not bear on safety.
 
-// A rehearsal is a put of the head, a put of the leader's record and a read of both, side by side.
+// A rehearsal is a put of the head, a put of the leader's record and a read of the head, side by side. The records are read too if they will be needed.
 type rehearsal struct {
 	counter uint64 // of the newest head when it began
 	at      MonoTime
@@ -23,10 +23,10 @@ func (l *leader) rehearse() *rehearsal {
 }
 
 // passed reports whether all of that has worked, and sees to the reads.
-func (l *leader) passed(r *rehearsal) bool {
+func (l *leader) passed(r *rehearsal, withRecords bool) bool {
 	if !r.read && l.now >= r.readAt {
 		r.readAt = l.now + l.BucketTimeout
-		l.readCheckedHead(true, func(_ head.Version, usable bool) { r.read, r.readAt = r.read || usable, l.now+l.ProgressTimeout })
+		l.readCheckedHead(withRecords, func(_ head.Version, usable bool) { r.read, r.readAt = r.read || usable, l.now+l.ProgressTimeout })
 	}
 	return r.read && l.head.Counter > r.counter && l.landedSent >= r.at
 }

@@ -9,29 +9,55 @@ import (
 )
 
 // The records may have been put back with the head. What was flushed since is still there as
-// a rule, for to put objects back deletes none. So whoever reads the records also looks for that.
+// a rule, for to put objects back deletes none. So whoever goes by the records also looks for that.
 
-// readEvidence is one attempt at both, side by side. A winner looks by itself, and only once: see traceWin.
+// readEvidence is one attempt at both. A winner looks by itself, and only once: see traceWin.
 // Each request is hedged by itself, so the attempt takes as long as the slowest of their fastest copies.
+//
+// After a read has failed the look waits for the records, since a bucket that throttles must have reads left for them.
 func (m *Machine) readEvidence(copies int, except string, done func([]head.Node, error)) {
+	var rest []request // of the look, once the records are read
+	switch l := m.leader; {
+	case l == nil: // it only spares a bid that would begin a second branch, so it may fail
+		rest = []request{func(answered func(error)) { m.trace(1, func(error) { answered(nil) }) }}
+	case l.opened():
+		rest = m.traces(1, true)
+	}
 	var nodes []head.Node
-	sent := m.now
 	requests := []request{func(answered func(error)) {
-		hedge(copies, func(done func([]head.Node, error)) { m.env.ReadNodes(except, done) }, func(found []head.Node, err error) {
-			if l := m.leader; l != nil && err == nil {
-				l.win.look.recordsSent = max(l.win.look.recordsSent, sent)
-			}
+		m.readRecords(copies, except, func(found []head.Node, err error) {
 			nodes = found
 			answered(err)
 		})
 	}}
-	switch l := m.leader; {
-	case l == nil: // it only spares a bid that would begin a second branch, so it may fail
-		requests = append(requests, func(answered func(error)) { m.trace(copies, func(error) { answered(nil) }) })
-	case l.opened():
-		requests = append(requests, func(answered func(error)) { m.trace(copies, answered) })
+	if mayFail := m.leader == nil; rest != nil && m.readFailures == 0 {
+		requests = append(requests, func(answered func(error)) {
+			m.trace(copies, func(err error) {
+				if err == nil || mayFail {
+					rest = nil
+				}
+				answered(nil)
+			})
+		})
 	}
-	together(requests, func(err error) { done(nodes, err) })
+	together(requests, func(err error) {
+		if err != nil {
+			done(nodes, err)
+			return
+		}
+		m.insist(rest, func(err error) { done(nodes, err) })
+	})
+}
+
+func (m *Machine) readRecords(copies int, except string, done func([]head.Node, error)) {
+	sent := m.now
+	hedge(copies, func(done func([]head.Node, error)) { m.env.ReadNodes(except, done) }, func(nodes []head.Node, err error) {
+		if l := m.leader; l != nil && err == nil {
+			l.win.look.recordsSent = max(l.win.look.recordsSent, sent)
+		}
+		m.listRefused = err != nil && len(nodes) == 0
+		done(nodes, err)
+	})
 }
 
 // A look is a winner's, for what others have flushed.
@@ -63,7 +89,7 @@ func (l *leader) traceWin() bool {
 			if err == nil && singly {
 				k.answered = max(k.answered, through)
 			}
-			k.done, k.retryAt = k.done || err == nil && through == len(requests), l.now+min((l.now-l.since)/16, l.BucketTimeout)
+			k.done, k.retryAt = k.done || err == nil && through == len(requests), l.now+l.winnersPause()
 			if w := &l.win; !k.done && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
 				w.warnAt = l.now + l.Lease
 				l.logger.Error("cannot serve before the objects that follow the head are read", "error", err)

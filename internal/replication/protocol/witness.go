@@ -19,8 +19,9 @@ type landing struct {
 	listAt MonoTime // not before
 	listed bool     // the records have been read since
 
-	telling     bool // the record is to tell of it
-	unwitnessed bool // so its announcement must read the records, and cannot be done without
+	telling     bool   // the record is to tell of it
+	unwitnessed bool   // so its announcement cannot be done without
+	toldProbe   uint64 // one that followed the landing of that record, or 0
 	announcement
 }
 
