@@ -13,7 +13,7 @@
 **Tried, and undone.** The clock ran if the leader had seen the head since. A further test (last-1) then refused puts, so that no follower could take over, and a held lease ended. That is worse than a late expiry.
 
 **Fix of quorum-5** (`goesOnAlone`). The clock runs without a quorum only if the leader's newest head was put without one, the next put is not overdue, and the head has been seen in the last three seconds.
-That put must have been sent after the followers had time to bid. The finder's lease of 10 s now lasts 14 s, and last-1's held lease stays.
+That put must have been sent after the followers had time to bid. The finder's lease of 10 s now lasts 20 s (12 s with 13136ef0), and last-1's held lease stays.
 
 **What failed.** At first any such put counted. A sweep of the moment at which puts begin to be refused then lost a held lease in 5 runs of 768, all with 2 s puts: the leader's got through, and the bids did not.
 To ask for two puts in a row lost none, but an idle leader took too long to make them.

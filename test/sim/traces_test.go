@@ -50,7 +50,10 @@ func tellOfAHeadThatWasAwayForAMoment(t *testing.T, refusesLists bool) {
 		w.replaceHead(newest)
 		w.forked = true
 		served := w.probe(2*second, []*node{leader})
-		leader.weather.refusesLists = false
+		if refusesLists {
+			w.runFor(2 * second)
+			leader.weather.refusesLists = false
+		}
 		w.runFor(2 * second)
 		w.expect(!served(leader) && leader.process.replica.Halted() != nil, "the leader has halted")
 	})
