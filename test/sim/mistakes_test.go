@@ -36,13 +36,13 @@ const announceReadsRecords = `l.learnNodes(!a.checked, "", func(final bool, err 
 
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
-	{name: "put before sealing", seed: 94, edits: []edit{
+	{name: "put before sealing", seed: 120, edits: []edit{
 		{"replication/protocol/takeover.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
-	{name: "one seal too few", seed: 519, edits: []edit{
+	{name: "one seal too few", seed: 803, edits: []edit{
 		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
-	{name: "no incarnations", seed: 153, edits: []edit{
+	{name: "no incarnations", seed: 258, edits: []edit{
 		{"replication/protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
-	{name: "a takeover changes the voters", seed: 1345, edits: []edit{
+	{name: "a takeover changes the voters", seed: 1471, edits: []edit{
 		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
@@ -56,7 +56,7 @@ var mistakes = []mistake{
 			next.Epoch, next.Holder,`}}},
 	{name: "serving before the opening entry is committed", seed: 41, edits: []edit{
 		{"replication/protocol/lead.go", "index < l.opening || ", ""}}},
-	{name: "the bucket does not win", seed: 4144, edits: []edit{
+	{name: "the bucket does not win", seed: 5694, edits: []edit{
 		{"replication/protocol/takeover.go", "if !m.holdsTip(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
@@ -67,12 +67,12 @@ var mistakes = []mistake{
 		{"replication/protocol/settings.go", "len(asked) == known", "len(asked) <= known"}}},
 	{name: "the first node after a stop sets the replicas", story: "TestOneNodeChangesNoSetting", edits: []edit{
 		{"replication/protocol/takeover.go", " && next.Holder == (head.Member{}) && next.Keep == (head.Keep{})", ""}}},
-	{name: "no phase with both voter sets", seed: 3717, edits: []edit{
+	{name: "no phase with both voter sets", seed: 3857, edits: []edit{
 		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
 		{"replication/protocol/readindex.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 6114, edits: []edit{
+	{name: "new voters need not hold the log", seed: 7002, edits: []edit{
 		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
-	{name: "rule c with only r answers", seed: 3499, edits: []edit{
+	{name: "rule c with only r answers", seed: 4278, edits: []edit{
 		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
@@ -88,7 +88,7 @@ var mistakes = []mistake{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
-	{name: "an old leader adopts its successor's flushed tip", seed: 375, edits: []edit{
+	{name: "an old leader adopts its successor's flushed tip", seed: 436, edits: []edit{
 		{"replication/protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
 			m.leader.claimed.tip = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
@@ -121,12 +121,12 @@ var mistakes = []mistake{
 		{"kv/store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
 	{name: "a key is attached to a lease that is gone", seed: 20, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 2366, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 2935, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2477, edits: []edit{
 		{"replication/protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 551, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 682, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 19, edits: []edit{
 		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
@@ -178,9 +178,9 @@ var mistakes = []mistake{
 		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
 	// Those that review found in real clusters, and that the simulation could not then see.
-	{name: "a deletion of nothing is resolved as applied", seed: 142, edits: []edit{
+	{name: "a deletion of nothing is resolved as applied", seed: 195, edits: []edit{
 		{"kv/store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
-	{name: "the permit lasts the node's own leader timeout", seed: 10174, edits: []edit{
+	{name: "the permit lasts the node's own leader timeout", seed: 15547, edits: []edit{
 		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"replication/protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
@@ -238,7 +238,7 @@ var mistakes = []mistake{
 		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
-	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 495, edits: []edit{
+	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 982, edits: []edit{
 		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
 		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
@@ -338,15 +338,15 @@ var mistakes = []mistake{
 		{"kv/store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
 	{name: "values of one length are taken to be equal", seed: 7, edits: []edit{
 		{"kv/store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
-	{name: "a loaded value is taken for its successor", seed: 983, edits: []edit{
+	{name: "a loaded value is taken for its successor", seed: 1221, edits: []edit{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 12, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
-	{name: "a chunk's name ignores what it omits", seed: 287, edits: []edit{
+	{name: "a chunk's name ignores what it omits", seed: 323, edits: []edit{
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 4872, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 5949, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 16078, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 16299, edits: []edit{
 		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replication/replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},

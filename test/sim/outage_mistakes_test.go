@@ -43,7 +43,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
 	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{
 		{"replication/protocol/protocol.go", "min(m.storedTip().Index, m.settled)", "min(max(m.storedTip().Index, m.spill.through), m.settled)"}}},
-	{name: "a spilled chunk is not synced", seed: 81, edits: []edit{
+	{name: "a spilled chunk is not synced", seed: 113, edits: []edit{
 		{"storage/archive/spill.go", "err := f.Sync()", "err := error(nil)"}}},
 	{name: "a follower that cannot spill goes on taking entries", story: "TestAFollowerThatCannotSpill", edits: []edit{
 		{"replication/protocol/follow.go", "!m.spillStuck() && ", ""}}},
