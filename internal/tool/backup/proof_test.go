@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
@@ -403,4 +405,27 @@ func TestABackupGoesOnAfterAGapOnlyIfTheSourceHasMovedWhole(t *testing.T) {
 			t.Errorf("got %v, and not %v", err, want)
 		}
 	}
+}
+
+// What is put while a disk is unmounted goes under its mount point, and is hidden when it returns.
+func TestAFollowingCopierNoticesThatItsLastPutsHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.opts.Now, w.target = time.Now, memory.New(time.Now) // the world's own clock is not safe beside a copier
+		c := must(w.newCopier(w.target))
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Follow(ctx, 0)
+		goOn := func() {
+			synctest.Wait()
+			w.write(2)
+			time.Sleep(5100 * time.Millisecond)
+		}
+		goOn()
+		onDisk := w.names("")
+		goOn()
+		w.remove(w.target, slices.DeleteFunc(w.names(""), func(name string) bool { return slices.Contains(onDisk, name) })...)
+		goOn()
+		w.wantRestore(archive.RestorePoint{}, w.state().Revision())
+	})
 }

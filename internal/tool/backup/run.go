@@ -92,21 +92,24 @@ func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
 	}
 }
 
-// followWhileMarked returns once the backup has lost its marker, without which nothing can be restored. All else may have gone with it.
+// followWhileMarked returns once the backup has lost its marker, without which nothing can be restored, or one of
+// its last claims, as when its disk is mounted again. All else may have gone with either.
 func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var jobs sync.WaitGroup
 	jobs.Go(func() {
 		c.repeat(ctx, "copying new writes", pollInterval, func() error {
-			_, err := c.backup.get(ctx, markerName)
-			if errors.Is(err, bucket.ErrNotFound) {
-				c.failures.Add(1)
-				c.backup.opts.Logger.Error("the backup has lost its object " + markerName + ". What the source still has is copied again: run `cairn verify` to see what is left")
-				stop()
-			}
-			if err != nil {
-				return fmt.Errorf("the backup's object %s: %w", markerName, err)
+			for _, name := range append([]string{markerName}, c.lastClaims()...) {
+				_, err := c.backup.get(ctx, name)
+				if errors.Is(err, bucket.ErrNotFound) {
+					c.failures.Add(1)
+					c.backup.opts.Logger.Error("the backup has lost its object " + name + ". What the source still has is copied again: run `cairn verify` to see what is left")
+					stop()
+				}
+				if err != nil {
+					return fmt.Errorf("the backup's object %s: %w", name, err)
+				}
 			}
 			return c.poll(ctx)
 		})
@@ -126,6 +129,16 @@ func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration)
 	})
 	jobs.Go(func() { c.repeat(ctx, "copying the ledger", slowInterval, func() error { return c.copyLedger(ctx) }) })
 	jobs.Wait()
+}
+
+// lastClaims returns the names of two, since the last may have been put in another place than its chunks.
+func (c *Copier) lastClaims() (names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range c.catalog.claims[max(0, len(c.catalog.claims)-2):] {
+		names = append(names, k.name())
+	}
+	return names
 }
 
 // poll copies the chunks of the source's newest head.
