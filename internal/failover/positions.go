@@ -50,6 +50,8 @@ func (p *startPosition) waiting() bool { return false }
 // as of the last response, whom the caller has usually been told of already.
 type observePosition struct {
 	startPosition
+	callerResumes bool
+
 	key      []byte
 	revision int64
 	observed int64 // the last header's revision; belongs to the receiver
@@ -64,9 +66,11 @@ func (p *observePosition) receive(m any) (bool, error) {
 		return false, errMessageType
 	}
 	kv := response.GetKv()
+	if p.observed = response.GetHeader().GetRevision(); kv == nil {
+		return p.callerResumes, nil
+	}
 	known := kv.GetModRevision() == p.revision && bytes.Equal(kv.GetKey(), p.key)
 	p.key, p.revision = slices.Clone(kv.GetKey()), kv.GetModRevision()
-	p.observed = response.GetHeader().GetRevision()
 	return !known, nil
 }
 

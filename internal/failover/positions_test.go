@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -159,6 +160,36 @@ func TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnObserverOfAnEmptyElectionHearsOfAWinnerThatCameAndWentWhileItWasBetweenNodes(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	observer, err := r.conn.NewStream(r.ctx, &grpc.StreamDesc{ServerStreams: true}, observeMethod)
+	r.must(err)
+	r.must(observer.SendMsg(&v3electionpb.LeaderRequest{Name: []byte("post")}))
+	r.must(observer.CloseSend())
+	first, received := new(v3electionpb.LeaderResponse), make(chan error, 1)
+	go func() { received <- observer.RecvMsg(first) }()
+	r.awaitStates("word that nobody has won", func([]NodeState) bool {
+		s := observer.(*stream)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.position.(*observePosition).observed > 0
+	})
+	for _, s := range r.servers {
+		s.relay.silent.Store(true)
+	}
+	r.resetAll()
+	won := r.put("post/a", nil)
+	r.commit(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("post/a")}))
+	r.put("post/b", nil)
+	for _, s := range r.servers {
+		s.relay.silent.Store(false)
+	}
+	r.resetAll()
+	if r.must(<-received); first.Kv.GetModRevision() != won {
+		t.Error("it first heard of", first)
 	}
 }
 

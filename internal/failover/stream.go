@@ -130,7 +130,8 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	case method == pb.Lease_LeaseKeepAlive_FullMethodName:
 		s.position = new(keepAlivePosition)
 	case method == observeMethod:
-		s.position, ctx = new(observePosition), r.signingIn(ctx, conn)
+		s.position = &observePosition{callerResumes: slices.Contains(metadata.ValueFromOutgoingContext(ctx, extension.ObservedKey), extension.Nobody)}
+		ctx = metadata.AppendToOutgoingContext(r.signingIn(ctx, conn), extension.ObservedKey, extension.Nobody)
 	case !desc.ClientStreams:
 		s.position = new(startPosition)
 	default:

@@ -148,6 +148,14 @@ func ResumptionOf(request proto.Message) Resumption {
 // response that its caller has had. The stream then begins with the winner as of that.
 const ObservedKey = "cairn-observed"
 
+// Nobody, as another value of ObservedKey, asks for a response without a key whenever there is no winner. It gives a revision to resume from.
+const Nobody = "nobody"
+
+// ObservesNobody reports whether the caller of an incoming stream has asked for that.
+func ObservesNobody(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, ObservedKey), Nobody)
+}
+
 // Observed returns the greatest such revision of an incoming stream, or 0. A proxy adds its own to its caller's.
 func Observed(ctx context.Context) int64 { return greatest(ctx, ObservedKey) }
 

@@ -146,7 +146,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 	}
 	for {
 		elected, err := s.electedAt(ctx, q, heard)
-		if err == nil && elected.Kv != nil {
+		if err == nil && (elected.Kv != nil || extension.ObservesNobody(ctx)) {
 			err = stream.Send(elected)
 		}
 		if err != nil {
