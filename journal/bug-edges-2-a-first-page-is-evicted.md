@@ -6,6 +6,10 @@
 
 **Fix.** More are kept while what they do not share is estimated at under a quarter of the room for views.
 
-**Cost.** That memory. **Left.** There are 512 at most, since a read looks through them under the history's lock.
+**Cost.** That memory.
+
+**Still open.** There are 512 at most, since a read looks through them under the history's lock. On real nodes a second page was served in an outage after 300 other lists, and timed out after 700.
+To lift that bound was tried. With 20,000 views each such read held the lock, which every write needs, for 90 µs, against 2 µs with 500. A fix needs views that are found, weighed and expired without a scan.
+`TestTheSecondPageOfAListNeedsNoBucketHoweverManyOthersBegin` in internal/server/etcdapi is marked.
 
 **Test.** `TestTheSecondPageOfAListNeedsNoBucket` in internal/server/etcdapi.

@@ -33,6 +33,8 @@ A node now ends that client's stream only once it has asked for no watch for 3 s
 To end the stream as `Unavailable`, and refuse the watch as it resumes, was turned down. Every node would have to remember the watch, and one that forgot would send the client round without end, as in streams-1.
 
 **Still open:** a watch whose request crosses the end of the stream gets that error too. `TestDamageEndsNoWatchWhoseRequestCrossesTheEndOfItsStream` is marked.
+Never to end that client's stream was tried. A lone watch then gets a closed channel and no reason, which is worse than an error for a sound one.
+A client that has no more to ask and one whose request is still on its way look alike to the node, however long it waits.
 
 **streams-5.** [A new password ends a stream](bug-weakened-37-a-watch-outlives-its-password.md), and a second could end the token with which it was resumed. Its watches were then refused.
 A node or a proxy now ends that client's stream in place of such a first answer, and the client signs in again. One with a fixed token would go round without end, so each process does that for one second for the tokens of one password.

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAWatcherFromAnotherNodeWaitsForTheBucketToTellWhatItHasMissed(t *testing.T) {
@@ -77,6 +78,15 @@ func TestAQuietWatcherThatHasSkippedACompactionIsOutOfReachOfTheNext(t *testing.
 }
 
 func TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced(t *testing.T) {
+	placeAfterACompaction(t, func(rig) {})
+}
+
+func TestAQuietWatcherThatLagsOutlivesACompactionThoughTheBucketHasDroppedThatStretch(t *testing.T) {
+	known.Bug(t, "F93", "compacted to")
+	placeAfterACompaction(t, func(r rig) { r.Expire(r.Revision() + 1) })
+}
+
+func placeAfterACompaction(t *testing.T, meanwhile func(rig)) {
 	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
 		admitted := r.Put("other", "")
 		c := r.connect()
@@ -87,6 +97,7 @@ func TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced(t *testing.T)
 		r.Put("other", "")
 		r.Compact(r.Put("other", ""))
 		r.Flush()
+		meanwhile(r)
 		settle()
 		r.hub.post(task{place: w})
 		r.Put("quiet", "")

@@ -334,6 +334,8 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	}
 	if refused || errors.Is(err, store.Compacted) && store.OnlyWrites(r, v) {
 		response, err = s.answerFromRecord(ctx, r, v)
+	} else if errors.Is(err, store.Compacted) {
+		response, err = s.answerFromCompacted(ctx, r, v)
 	}
 	switch {
 	case err != nil && v.Wrote:
@@ -383,13 +385,31 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 // answer builds a transaction's response. It saves a visit to the history if
 // known is the state that the transaction saw.
 func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, known *store.State) (*pb.TxnResponse, error) {
+	return s.answerWith(ctx, r, v, func(revision int64) (store.View, error) { return s.viewFor(ctx, r, known, revision) })
+}
+
+// answerFromCompacted builds the response to a transaction whose reads have been compacted since. It shows no compacted
+// revision but the transaction's own, or a request under a borrowed id could name any.
+func (s *Server) answerFromCompacted(ctx context.Context, r *pb.TxnRequest, v store.Result) (*pb.TxnResponse, error) {
+	if grpcserver.InHurry(ctx) {
+		return nil, grpcserver.ErrWouldWait
+	}
+	return s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
+		if revision == v.Revision {
+			return s.history.AtCompacted(ctx, revision)
+		}
+		return s.history.At(ctx, revision)
+	})
+}
+
+func (s *Server) answerWith(ctx context.Context, r *pb.TxnRequest, v store.Result, at func(revision int64) (store.View, error)) (*pb.TxnResponse, error) {
 	response := store.AnswerUnseen(r, v)
 	if response != nil {
 		s.fillHeader(response.Header, v.RevisionAfter())
 		return response, nil
 	}
 	err := s.build(ctx, s.costOf(s.history.Current(), r), func(load store.Loader, scale store.ResponseBudget) (err error) {
-		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewFor(ctx, r, known, revision) }, load, scale)
+		response, err = store.Answer(r, v, at, load, scale)
 		return err
 	})
 	if err != nil {

@@ -68,14 +68,21 @@ func TestAListThatNeedsNoBucketDoesNotWaitBehindThoseThatDo(t *testing.T) {
 	}
 }
 
-func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) {
-	n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, KeysBytes: 16 << 20, Values: values.Options{MemoryBytes: 64 << 20}})
+func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) { readSecondPageAfter(t, 200, 16<<20) }
+
+func TestTheSecondPageOfAListNeedsNoBucketHoweverManyOthersBegin(t *testing.T) {
+	known.Bug(t, "edges-2", "the bucket is down")
+	readSecondPageAfter(t, 700, 1<<30)
+}
+
+func readSecondPageAfter(t *testing.T, others int, keysBytes int64) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, KeysBytes: keysBytes, Values: values.Options{MemoryBytes: 64 << 20}})
 	putKeys(n, "k", 200, strings.Repeat("o", 2000))
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
 	page := &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 100}
 	page.Revision = must(f.kv().Range(t.Context(), page)).Header.Revision
 	page.Key = []byte("k0100")
-	for range 200 { // other lists get their first pages
+	for range others { // other lists get their first pages
 		n.Put("other", "")
 		must(f.kv().Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 1}))
 	}

@@ -136,8 +136,8 @@ func TestARepeatAfterACompactionLearnsItsOutcome(t *testing.T) {
 		"a put with prev_kv":      {store.Put(&pb.PutRequest{Key: []byte("a"), PrevKv: true}).Txn, codes.OK, codes.AlreadyExists},
 		"a deletion with prev_kv": {store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("c"), PrevKv: true}).Txn, codes.OK, codes.AlreadyExists},
 		"a deletion of nothing":   {store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("z")}).Txn, codes.OK, codes.OK},
-		"a put and a read":        {putAndRead, codes.AlreadyExists, codes.AlreadyExists},
-		"a compare that failed":   {lost, codes.OutOfRange, codes.OutOfRange},
+		"a put and a read":        {putAndRead, codes.OK, codes.AlreadyExists},
+		"a compare that failed":   {lost, codes.OK, codes.OutOfRange},
 	} {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
 		for _, key := range []string{"a", "b", "c"} {
@@ -162,6 +162,20 @@ func TestARepeatAfterACompactionLearnsItsOutcome(t *testing.T) {
 			}
 			n.Expire(n.Revision())
 		}
+	}
+}
+
+func TestARepeatThatNamesACompactedRevisionGetsItsResponse(t *testing.T) {
+	known.Bug(t, "weakened-a20", "applied at revision")
+	n, txn := historytest.Start(t, historytest.Options{RecentBytes: 1}), store.Put(putOf("a")).Txn
+	txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("c"), Revision: n.Put("c", "old")}}})
+	n.Put("c", "new")
+	n.Propose(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: txn}, ID: requestID(1), Repeat: true})
+	n.Compact(n.Put("c", "newer"))
+	n.Restart()
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	if _, err := f.kv().Txn(repeatOf(t.Context(), 1), txn); err != nil {
+		t.Error(err)
 	}
 }
 

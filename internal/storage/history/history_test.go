@@ -248,6 +248,13 @@ func TestRevisionsOutsideHistoryAreRefused(t *testing.T) {
 	if err := read(t, n, before, everything, 10); !errors.Is(err, store.Compacted) {
 		t.Errorf("before a jump: %v", err)
 	}
+	view, err := n.History.AtCompacted(t.Context(), before)
+	if err == nil {
+		_, err = view.Count(everything)
+	}
+	if !errors.Is(err, store.Compacted) {
+		t.Errorf("before a jump, in spite of its compaction: %v", err)
+	}
 }
 
 func TestALostChunkIsAnErrorThatNamesIt(t *testing.T) {

@@ -82,7 +82,17 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 	if p.base.Revision() == revision {
 		return p.base, nil
 	}
-	return pastView{p, h, ctx}, nil
+	return pastView{past: p, history: h, ctx: ctx}, nil
+}
+
+// AtCompacted is At, but a compaction does not end its view while the bucket keeps that history. It searches the bucket's indexes.
+func (h *History) AtCompacted(ctx context.Context, revision int64) (store.View, error) {
+	view, err := h.At(ctx, revision)
+	if v, ok := view.(pastView); ok {
+		v.reach = skippedRevisionsMax
+		return v, nil
+	}
+	return view, err
 }
 
 // keep returns the kept past at revision, which it makes on base unless another reader was first.
@@ -156,6 +166,7 @@ type pastView struct {
 	*past
 	history *History
 	ctx     context.Context
+	reach   int64 // how many revisions it may be before the compaction
 }
 
 func (v pastView) Revision() int64 { return v.revision }
@@ -276,7 +287,7 @@ func (v pastView) changedInIndex(r entry.KeyRange, bytesMax int64, maySearch boo
 	case v.revision+1 >= x.from:
 	case x.damage != nil:
 		return nil, 0, x.damage
-	case v.revision+1 < oldest:
+	case v.revision+1 < oldest-v.reach:
 		return nil, 0, store.Compacted
 	case !maySearch:
 		return nil, 0, errUnindexed
@@ -301,7 +312,14 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 		return later, nil
 	}
 	var first map[string]archive.Change
+	// Each revision has a change. A compacted one that shows none is part of a jump, across which nothing can be worked back.
+	seen := make([]bool, max(0, min(through-v.revision, v.reach)))
 	note := func(key []byte, changes []archive.Change) {
+		for _, change := range changes {
+			if i := change.Revision - v.revision - 1; i < int64(len(seen)) {
+				seen[i] = true
+			}
+		}
 		if !r.Contains(key) {
 			return
 		}
@@ -319,6 +337,9 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 	})
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(seen, false) {
+		return nil, store.Compacted
 	}
 	keys := slices.DeleteFunc(later, func(c changedKey) bool { return first[string(c.key)].Revision != 0 })
 	for key, change := range first {
