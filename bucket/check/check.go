@@ -175,13 +175,13 @@ func (c *checker) races(ctx context.Context) error {
 
 // checksums passes a store that tests none, since TLS does that too.
 func (c *checker) checksums(ctx context.Context) error {
-	data := random(smallBytes)
+	data, refusals := random(smallBytes), 0
 	for attempt := range attemptsMax {
 		name := fmt.Sprint("garbled/", attempt)
 		_, err := c.Put(remote.WithGarbling(ctx, smallBytes/2), name, data, bucket.Condition{})
 		if remote.Status(err)/100 == 4 && !errors.Is(err, bucket.ErrThrottled) {
-			c.say("checksums", "ok: a put that changed on the way was refused")
-			return nil
+			refusals++ // which may have had another, passing cause
+			continue
 		}
 		if got, _ := get(ctx, c, name); bytes.Equal(got, data) {
 			return nil // there is no wire on which it could change
@@ -190,7 +190,11 @@ func (c *checker) checksums(ctx context.Context) error {
 			return nil
 		}
 	}
-	c.say("checksums", "ok: no put that changed on the way was stored")
+	if refusals > 1 {
+		c.say("checksums", "ok: a put that changed on the way was refused")
+	} else {
+		c.say("checksums", "ok: no put that changed on the way was stored")
+	}
 	return ctx.Err()
 }
 

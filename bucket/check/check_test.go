@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -76,6 +78,38 @@ func TestEachStoreGetsItsVerdictAndIsLeftAsItWas(t *testing.T) {
 			}
 			if left, err := os.ReadDir(e.Dir + "/" + emulator.Bucket); err != nil || len(left) > 0 {
 				t.Errorf("left %v, %v", left, err)
+			}
+		})
+	}
+}
+
+func TestOnePassingErrorChangesNoVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		method, path, code string
+		status             int
+	}{
+		"a delete is not found":   {http.MethodDelete, "", "NoSuchKey", http.StatusNotFound},
+		"a garbled put is denied": {http.MethodPut, "garbled/0", "AccessDenied", http.StatusForbidden},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := emulatortest.Start(t, emulator.Settings{Quirks: emulator.Quirks{Checksums: emulator.ChecksumsIgnored}})
+			target, _ := url.Parse(e.Endpoint)
+			relay := httputil.NewSingleHostReverseProxy(target)
+			var spoiled sync.Map // the set of names, each of which meets the error once
+			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == c.method && strings.HasSuffix(r.URL.Path, c.path) {
+					if _, again := spoiled.LoadOrStore(r.URL.Path, nil); !again {
+						http.Error(w, "<Error><Code>"+c.code+"</Code></Error>", c.status)
+						return
+					}
+				}
+				relay.ServeHTTP(w, r)
+			}))
+			defer front.Close()
+			var out strings.Builder
+			if err := check.Run(t.Context(), &out, open(t, "s3://cairn/p?endpoint="+front.URL)); err != nil || !strings.Contains(out.String(), "WARNING") {
+				t.Errorf("got %v after\n%s", err, &out)
 			}
 		})
 	}

@@ -235,7 +235,7 @@ func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, 
 func (s *store) Delete(ctx context.Context, name string) error {
 	err := s.pace.write(ctx, name, func() error { return s.api.Delete(ctx, s.Prefix+name) })
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
+		err = s.confirmAbsence(ctx, name, nil)
 	}
 	return s.wrap("delete", name, err)
 }
