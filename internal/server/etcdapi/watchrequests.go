@@ -151,6 +151,10 @@ func (s *watchReceiver) create(r *pb.WatchCreateRequest) error {
 		return err
 	}
 	if refusal != nil {
+		// If the stream is about to end for that, it does so now: etcd's Go client resumes a watch that has not been refused.
+		if _, shutOut := s.checkAccess(ctx, s.history.Current(), anyUser); shutOut != auth.Allowed && stream.GoClient && len(stream.Ranges()) > 0 {
+			return errNotPermitted(shutOut)
+		}
 		expired := stream.Account != nil && errors.Is(refusal, rpctypes.ErrGRPCInvalidAuthToken)
 		if expired && s.tokenRefused {
 			return errAnonymousStream

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -109,5 +110,17 @@ func TestAStreamThatCanNoLongerBeChargedGetsNoWatch(t *testing.T) {
 	close(read)
 	if r, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Error(r, err)
+	}
+}
+
+// The client asks for one watch at a time, also when it resumes them, and gives up any that is refused.
+func TestAStockClientLosesNoWatchThatItAsksForJustAsItsPasswordIsSet(t *testing.T) {
+	f := serveUsers(t)
+	alice, root := f.signedIn(t, "alice"), f.signedIn(t, "root")
+	for range 4 {
+		if r := <-alice.Watch(t.Context(), "alice/a", clientv3.WithCreatedNotify()); !r.Created || r.Err() != nil {
+			t.Fatal(r.Err())
+		}
+		must(root.UserChangePassword(t.Context(), "alice", "alice"))
 	}
 }
