@@ -37,7 +37,7 @@ After a failed read the look waits for the records. An announcement that got onl
 Its pause grew to half a second, so they got most of the reads. While the listing itself is refused, that pause now stays at 100 ms for the first three seconds (`listPause`).
 In a simulation with a rival for the reads that asks thirty times a second, the median gap was 5 s with 13136ef0 and over 15 s after N13's fix, and is 4 s now. At ten times a second it was 0.7 and 1.8 s, and is 1.5 s.
 With almost no pause those were 1.5 and 0.7 s. But that broke the story that bounds the refused reads, and the listings used up the reads for fifty changed records.
-A takeover still needs two reads where it needed one.
+A takeover still needs two reads where it needed one. In six runs of that test side by side, under -race on a busy machine, the median gap was 1.1 s, and 0.6 s with 13136ef0.
 
 **Cost.** The first check after a failed read takes its trips in turn. A read that keeps failing beside sound records is sent up to twenty times a second.
 
