@@ -216,7 +216,10 @@ func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t 
 		late.weather.refusesReads = true
 		w.runFor(30 * ms)
 		other.weather = weather{}
-		w.awaitService(2*second, other)
+		// It dies before it puts another head, which would halt the late one.
+		opening, end := other.process.replica.Status().Last.Index+1, w.now+2*second
+		w.finely("the other has confirmed a write", func() bool { return w.shown > opening })
+		w.expect(w.now < end, "it has served in time")
 		other.kill()
 		shown := w.shown
 		w.runFor(10 * second)
