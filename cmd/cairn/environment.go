@@ -26,6 +26,11 @@ func variableOf(f *pflag.Flag) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
 }
 
+// plainName undoes what a name gets from being spelt as a flag, or from a shell's line in a file that no shell reads.
+func plainName(variable string) string {
+	return strings.ReplaceAll(strings.Trim(strings.TrimPrefix(strings.ToUpper(variable), "EXPORT "), ` "'`), "-", "_")
+}
+
 // checkEnvironment refuses a variable that is nearly that of one of cmd's flags. One that is
 // like none may be some script's, so it is only mentioned.
 func checkEnvironment(cmd *cobra.Command) error {
@@ -38,12 +43,13 @@ func checkEnvironment(cmd *cobra.Command) error {
 		if seen := stray.Without(variable); seen != variable && consulted.MatchString(seen) {
 			return fmt.Errorf("the variable %+q is not %s: it has a character that does not show, such as a file's byte order mark", variable, seen)
 		}
-		if !strings.HasPrefix(strings.ToUpper(variable), variablePrefix) || known[variable] || notForFlags.MatchString(variable) {
+		name := plainName(variable)
+		if !strings.HasPrefix(name, variablePrefix) || known[variable] || notForFlags.MatchString(variable) {
 			continue
 		}
 		meant := ""
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
-			if withinEdits(strings.ToUpper(variable), variableOf(f), min(2, len(f.Name)/3)) {
+			if withinEdits(name, variableOf(f), min(2, len(f.Name)/3)) {
 				meant = variableOf(f)
 			}
 		})

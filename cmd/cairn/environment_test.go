@@ -18,6 +18,10 @@ func TestAMistypedVariableIsRefusedAndOthersAreNot(t *testing.T) {
 		"CAIRN_CLIENT_CRL_FILE ":          "is not CAIRN_CLIENT_CRL_FILE",
 		"\ufeffETCD_TRUSTED_CA_FILE":      "is not ETCD_TRUSTED_CA_FILE",
 		"\ufeffAWS_PROFILE":               "is not AWS_PROFILE",
+		"CAIRN-ENCRYPTION-KEY-FILE":       "mean CAIRN_ENCRYPTION_KEY_FILE",
+		"export CAIRN_TRUSTED_CA_FILE":    "mean CAIRN_TRUSTED_CA_FILE",
+		`"CAIRN_TRUSTED_CA_FILE`:          "mean CAIRN_TRUSTED_CA_FILE",
+		"cairn-release":                   "",
 		"\ufeffEDITOR":                    "",
 		"CAIRN_LATENCY":                   "", // is another command's
 		"CAIRN_HOME":                      "",
