@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/loan"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
@@ -57,6 +58,23 @@ func (m *member) tendSpill() {
 	room := measureRoom(m.spill.Chunks(), spare-diskReserveBytes-2*m.limits().BacklogBytesMax, time.Now())
 	if old := m.room.Swap(&room); old == nil || old.Full != room.Full {
 		m.do(func() { m.replica.DiskFull = room.Full })
+	}
+}
+
+// mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
+func (m *member) mendSpill(ctx context.Context) {
+	err := m.archive.MendSpill(ctx, func(ctx context.Context, c head.Chunk) []byte {
+		for _, name := range (*calls)(m).Names() {
+			if data := loan.Repack(ctx, m.archive, c, func(ctx context.Context, question []byte) ([]byte, error) {
+				return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
+			}); data != nil {
+				return data
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		m.logger.Warn("cannot mend the backlog", "error", err)
 	}
 }
 

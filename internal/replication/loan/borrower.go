@@ -48,6 +48,20 @@ func (b *Borrower) Borrow(ctx context.Context, ask Ask) (*Loan, error) {
 	return &t.Loan, nil
 }
 
+// Repack returns the object of a spilled chunk, made from a lender's records, or else nil.
+func Repack(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) []byte {
+	t := &transfer{Borrower: &Borrower{Archive: a}, ctx: ctx, send: ask, at: c.Last}
+	var all []entry.Record
+	for after := c.After; after != c.Last; after = all[len(all)-1].Position {
+		records, err := t.readRecords(after)
+		if err != nil || len(records) == 0 {
+			return nil
+		}
+		all = append(all, records...)
+	}
+	return a.RepackChunk(c, all)
+}
+
 // A transfer is one attempt, with one lender.
 type transfer struct {
 	*Borrower

@@ -101,6 +101,9 @@ func (a *Archive) knownHarm() (found damageSet) {
 
 func (a *Archive) damaged(object string, cause error) error {
 	if isSpilled(object) {
+		if s := a.opts.Spill; s != nil {
+			s.damaged.Store(object, nil)
+		}
 		// Other nodes have those entries, and the bucket soon will. So a reader is to try again, and not to take them for lost.
 		return fmt.Errorf("%s/%s in the data directory is damaged: %w", SpillDir, spillFile(object), cause)
 	}

@@ -53,6 +53,8 @@ type Spill struct {
 	remains atomic.Pointer[[]piece] // see remains.go
 	broken  []string                // the files in which Load found a hole, until they join the remains
 
+	damaged sync.Map // has the objects that readers have found so, until MendSpill has tried them
+
 	// A disk may take reads while its writes hang.
 	reads, deletes wait.Disk
 
@@ -285,6 +287,16 @@ func (s *Spill) write() error {
 	}
 	s.doubtful = ""
 	return nil
+}
+
+// replace stores c's object again, unless c has been trimmed.
+func (s *Spill) replace(c head.Chunk, data []byte) error {
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	if !slices.Contains(s.Chunks(), c) {
+		return nil
+	}
+	return s.store(filepath.Join(s.dir, spillFile(objname.Chunk(c))), data)
 }
 
 // store makes a file, atomically and durably.

@@ -42,6 +42,23 @@ func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []ent
 	return a.opts.Spill.add(cluster, after, records, a.opts.BlockBytes)
 }
 
+// MendSpill writes anew the spilled chunks that were found damaged, as far as find has their objects.
+// One that it cannot is reported again by its next reader.
+func (a *Archive) MendSpill(ctx context.Context, find func(context.Context, head.Chunk) []byte) (err error) {
+	s := a.opts.Spill
+	for object := range s.damaged.Range {
+		name, _ := objname.Parse(object.(string))
+		if rest := endingAfter(s.Chunks(), name.Last-1); len(rest) > 0 && objname.Chunk(rest[0]) == object {
+			if data := find(ctx, rest[0]); a.IsChunk(rest[0], data) {
+				a.opts.Logger.Warn("mending a damaged file of the backlog from another node's copy", "file", spillFile(object.(string)))
+				err = errors.Join(err, s.replace(rest[0], data))
+			}
+		}
+		s.damaged.Delete(object)
+	}
+	return err
+}
+
 // ChunkRecords returns c's records after an index.
 func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
 	blocks, err := a.DownloadChunk(ctx, c, nil)

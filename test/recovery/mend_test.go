@@ -1,0 +1,33 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+func TestAWatchIsServedInAnOutageThoughAFileOfItsNodesBacklogIsDamaged(t *testing.T) {
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+	first := s.put(s.leader, "before", "")
+	s.cutFromBucket()
+	keys := s.putUntilSpilled(s.leader, "k")
+	files, err := filepath.Glob(filepath.Join(s.leader.DataDir, archive.SpillDir, "chunks*"))
+	s.must(err)
+	s.must(os.Truncate(files[9], 20))
+	for r := range clustertest.Client(t, s.leader.ClientAddress).Watch(s.ctx, "k-", clientv3.WithPrefix(), clientv3.WithRev(first)) {
+		for _, e := range r.Events {
+			if string(e.Kv.Key) != keys[0] || len(e.Kv.Value) != 20_000 {
+				t.Fatalf("got %s with %d bytes, and not %s", e.Kv.Key, len(e.Kv.Value), keys[0])
+			}
+			if keys = keys[1:]; len(keys) == 0 {
+				return
+			}
+		}
+	}
+	t.Errorf("the watch lacks %d events", len(keys))
+}
