@@ -63,7 +63,7 @@ func (m *member) tendSpill() {
 
 // mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
 func (m *member) mendSpill(ctx context.Context) {
-	err := m.archive.MendSpill(ctx, func(ctx context.Context, c head.Chunk) []byte {
+	m.archive.MendSpill(ctx, func(ctx context.Context, c head.Chunk) []byte {
 		for _, name := range (*calls)(m).Names() {
 			if data := loan.Repack(ctx, m.archive, c, func(ctx context.Context, question []byte) ([]byte, error) {
 				return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
@@ -73,9 +73,6 @@ func (m *member) mendSpill(ctx context.Context) {
 		}
 		return nil
 	})
-	if err != nil {
-		m.logger.Warn("cannot mend the backlog", "error", err)
-	}
 }
 
 // trimRemains deletes what was kept of a damaged log, as far as the bucket holds it.

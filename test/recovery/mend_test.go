@@ -3,6 +3,7 @@ package recovery
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,4 +31,29 @@ func TestAWatchIsServedInAnOutageThoughAFileOfItsNodesBacklogIsDamaged(t *testin
 		}
 	}
 	t.Errorf("the watch lacks %d events", len(keys))
+}
+
+func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+	first := s.put(s.leader, "before", "")
+	s.cutFromBucket()
+	s.putUntilSpilled(s.leader, "k")
+	s.other.Kill()
+	s.putUntilSpilled(s.survivor, "later")
+	for _, dir := range []string{s.survivor.DataDir, s.leader.DataDir} {
+		files, err := filepath.Glob(filepath.Join(dir, archive.SpillDir, "chunks*"))
+		s.must(err)
+		for _, file := range files[5:30] { // the nodes' chunks need not end alike
+			s.must(os.Truncate(file, 20))
+		}
+	}
+	var err error
+	for r := range clustertest.Client(t, s.leader.ClientAddress).Watch(s.ctx, "k-", clientv3.WithPrefix(), clientv3.WithRev(first)) {
+		err = r.Err()
+	}
+	const named = "in the data directory is damaged"
+	if err == nil || !strings.Contains(err.Error(), named) {
+		t.Fatalf("the watch ended with %v", err)
+	}
+	s.awaitMention(s.leader, named)
 }

@@ -99,7 +99,7 @@ type Sources struct {
 	Stuck func() bool
 	// Stranded says that the node has been without a leader for longer than a takeover explains.
 	Stranded func() bool
-	// BucketLacks, unless it is nil, names an object that the bucket has lost and the present state needs.
+	// BucketLacks, unless it is nil, names an object that the bucket has lost and the present state needs, or a damaged file of the backlog.
 	BucketLacks func() error
 }
 

@@ -25,6 +25,9 @@ type DamageError struct {
 }
 
 func (e *DamageError) Error() string {
+	if e.Object == SpillDir { // which is not in the bucket
+		return e.Err.Error()
+	}
 	return fmt.Sprintf("bucket object %s is damaged: %v", e.Object, e.Err)
 }
 
@@ -102,7 +105,9 @@ func (a *Archive) knownHarm() (found damageSet) {
 func (a *Archive) damaged(object string, cause error) error {
 	if isSpilled(object) {
 		if s := a.opts.Spill; s != nil {
-			s.damaged.Store(object, nil)
+			if failures, _ := s.damaged.LoadOrStore(object, 0); failures.(int) >= mendTries {
+				cause = fmt.Errorf("%w, and %w", cause, ErrUnmended)
+			}
 		}
 		// Other nodes have those entries, and the bucket soon will. So a reader is to try again, and not to take them for lost.
 		return fmt.Errorf("%s/%s in the data directory is damaged: %w", SpillDir, spillFile(object), cause)

@@ -31,11 +31,16 @@ const (
 	spillEpoch entry.Epoch = math.MaxInt64
 	// spillSyncBytes are written at a time, so that a sync of the local log never waits behind more.
 	spillSyncBytes = 512 << 10
+	// mendTries outlast a moment in which no other node answers.
+	mendTries = 5
 )
 
 // ErrSpillTrimmed says that a spilled chunk was deleted while it was being read, because the
 // bucket now has its entries. Read them there.
 var ErrSpillTrimmed = errors.New("the spilled chunk has been flushed and deleted")
+
+// ErrUnmended comes with the damage to a spilled chunk once mendTries have failed. Only the bucket may end that.
+var ErrUnmended = errors.New("it could not be mended from another node")
 
 var errDiskHangs = errors.New("the disk that has the backlog does not answer")
 
@@ -53,7 +58,7 @@ type Spill struct {
 	remains atomic.Pointer[[]piece] // see remains.go
 	broken  []string                // the files in which Load found a hole, until they join the remains
 
-	damaged sync.Map // has the objects that readers have found so, until MendSpill has tried them
+	damaged sync.Map // from each object that a reader has found so, to how often MendSpill has failed at it
 
 	// A disk may take reads while its writes hang.
 	reads, deletes wait.Disk

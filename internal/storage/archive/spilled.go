@@ -43,20 +43,41 @@ func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []ent
 }
 
 // MendSpill writes anew the spilled chunks that were found damaged, as far as find has their objects.
-// One that it cannot is reported again by its next reader.
-func (a *Archive) MendSpill(ctx context.Context, find func(context.Context, head.Chunk) []byte) (err error) {
+func (a *Archive) MendSpill(ctx context.Context, find func(context.Context, head.Chunk) []byte) {
 	s := a.opts.Spill
-	for object := range s.damaged.Range {
-		name, _ := objname.Parse(object.(string))
-		if rest := endingAfter(s.Chunks(), name.Last-1); len(rest) > 0 && objname.Chunk(rest[0]) == object {
-			if data := find(ctx, rest[0]); a.IsChunk(rest[0], data) {
-				a.opts.Logger.Warn("mending a damaged file of the backlog from another node's copy", "file", spillFile(object.(string)))
-				err = errors.Join(err, s.replace(rest[0], data))
-			}
+	for object, failures := range s.damaged.Range {
+		if a.mendSpilled(ctx, object.(string), find) {
+			s.damaged.Delete(object)
+		} else {
+			s.damaged.Store(object, failures.(int)+1)
 		}
-		s.damaged.Delete(object)
 	}
-	return err
+}
+
+// mendSpilled reports whether the object is sound now, or has left the spill.
+func (a *Archive) mendSpilled(ctx context.Context, object string, find func(context.Context, head.Chunk) []byte) bool {
+	name, _ := objname.Parse(object)
+	rest := endingAfter(a.opts.Spill.Chunks(), name.Last-1)
+	if len(rest) == 0 || objname.Chunk(rest[0]) != object {
+		return true
+	}
+	if data := find(ctx, rest[0]); !a.IsChunk(rest[0], data) || a.opts.Spill.replace(rest[0], data) != nil {
+		return false
+	}
+	a.opts.Logger.Warn("mended a damaged file of the backlog from another node's copy", "file", spillFile(object))
+	return true
+}
+
+// SpillDamage names the newest spilled chunk that is known to be damaged, or returns nil.
+func (a *Archive) SpillDamage() error {
+	var newest string
+	for object := range a.opts.Spill.damaged.Range {
+		newest = max(newest, object.(string))
+	}
+	if newest == "" {
+		return nil
+	}
+	return fmt.Errorf("%s/%s in the data directory is damaged", SpillDir, spillFile(newest))
 }
 
 // ChunkRecords returns c's records after an index.
