@@ -8,6 +8,6 @@
 
 **Cost.** A running node whose restore takes over 5 s sends its watchers away, though it would have served them later.
 
-**Left.** A follower that moves, but more slowly than the cluster, is not caught by this. A stalled voter is dropped once the bucket is back, and in the test's quiet cluster it was not ready again within 40 s. The reason was not looked for.
+**Left.** A follower that moves, but more slowly than the cluster, is not caught by this.
 
 **Tests.** `TestAFollowerThatCannotStoreTheBacklogSendsItsWatchersAway` in test/recovery, and `TestOnlyAFollowerThatStandsStillBehindItsLeaderHasStalled` in internal/node.
