@@ -22,7 +22,7 @@ func TestTheLastCertificateIsUsedWhileItsFileHangs(t *testing.T) {
 	silent := must(os.OpenFile(own.KeyFile, os.O_RDWR, 0))
 	defer silent.Close()
 	patience := time.AfterFunc(time.Minute, func() { os.Remove(own.KeyFile); silent.Close() })
-	if pair.Latest() != before || pair.Latest() != before || !patience.Stop() {
+	if first, next := pair.Latest(), pair.Latest(); first != before || next != before || !patience.Stop() {
 		t.Error("a handshake would have waited for the file, or had no certificate")
 	}
 }
