@@ -665,20 +665,20 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [callers-4](bug-callers-4-a-resumed-watch-goes-back.md) A watch from the present was given a write from before it (open in part)
 - [callers-5](bug-callers-5-time-to-live-says-0.md) `LeaseTimeToLive` said 0 of a live lease
 - [clients-E3](bug-clients-E3-watches-end-at-a-full-node.md) A node died, and watches behind a proxy ended though another node had room
-- [clients-E5](bug-clients-E5-json-callers-do-not-spread.md) A proxy put all its JSON callers on one node, and never moved a JSON watch (open in part)
-- [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) A watcher on HTTP/2 that stops reading for 45 s is cut off (open)
+- [clients-E5](bug-clients-E5-json-callers-do-not-spread.md) A proxy put all its JSON callers on one node, and never moved a JSON watch
+- [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) A watcher on HTTP/2 that stops reading for 45 s is cut off
 - [clients-E7](bug-clients-E7-a-fragmented-watch-hangs.md) Through a proxy, a watch in fragments got no event and no error
 - [clients-E9](bug-clients-E9-a-long-campaign-with-an-id.md) A `Campaign` with a request id failed at a failover, if it had waited for eleven minutes
 - [core-2](bug-core-2-a-restore-ends-a-watch.md) After a new password, a node's catch-up ended that user's watches
 - [core-3](bug-core-3-a-read-only-node-denies.md) A read-only node denied a right, a user or a token that had been confirmed
 - [core-5](bug-core-5-the-64th-request-ends-a-watch.md) After a new password, the 64th request on a stream ended its watches
 - [known-F100](bug-known-F100-a-refusal-taken-for-success.md) python3-etcd3 takes a refused watch for a running one (open)
-- [known-F117](bug-known-F117-a-token-that-others-refuse.md) Other nodes refuse the tokens of a node that cannot write (open)
+- [known-F117](bug-known-F117-a-token-that-others-refuse.md) Other nodes refuse the tokens of a node that cannot write (narrowed, and open)
 - [known-F14](bug-known-F14-stranded-by-a-sync.md) etcd's Go client with `AutoSyncInterval` can be left with no address that works (open)
 - [known-F90](bug-known-F90-requests-waits-out-a-cut.md) A node that is cut off keeps the JSON watches of Python's `requests` (open)
 - [known-F91](bug-known-F91-a-client-that-reports-nothing.md) python3-etcd3gw falls silent when its watch is refused or ends (open)
 - [known-F92](bug-known-F92-an-answer-for-another-watch.md) python3-etcd3 can give one watch's events to another (open)
-- [known-F94](bug-known-F94-a-refusal-ends-npms-watches.md) With npm's etcd3, a new watch with a stale token ends the client's others (open)
+- [known-F94](bug-known-F94-a-refusal-ends-npms-watches.md) With npm's etcd3, a new watch with a stale token ends the client's others
 - [known-F98](bug-known-F98-npm-retries-over-damage.md) Through the proxy, npm's etcd3 retried without end if its only watch needed a damaged object
 - [known-N2](bug-known-N2-a-cluster-runs-past-its-block.md) A cluster that could not take another block ran on into the next
 - [known-N21](bug-known-N21-a-copy-of-the-pass.md) A copy of a node's pass let a stranger join during an outage
@@ -688,7 +688,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-N40](bug-known-N40-a-slow-answer-has-too-long-a-ttl.md) A TTL is too long if its answer takes over 200 ms to reach the client (open)
 - [known-N41](bug-known-N41-checks-of-health-mislead.md) Checks of health misled
 - [known-N42](bug-known-N42-stops-that-are-not-clean.md) A call failed as the last node stopped, and a read-only node stayed ready without its key
-- [known-N49](bug-known-N49-the-go-client-panics.md) etcd's Go client can panic with "send on closed channel" (open)
+- [known-N49](bug-known-N49-the-go-client-panics.md) etcd's Go client can panic with "send on closed channel"
 - [known-N52](bug-known-N52-a-deleted-users-certificate.md) A deleted user's certificate could use leases
 - [kubernetes-W1](bug-kubernetes-W1-a-rollout-in-an-outage.md) `helm upgrade` stopped a pod while none was ready
 - [moves-2](bug-moves-2-an-empty-prefix-is-no-proof.md) `cairn adopt` took an empty prefix for proof that there was no other home
@@ -738,8 +738,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [keys-3](bug-keys-3-undo-and-history-without-leases.md) `cairn undo` trusted history that cannot show a lease's end
 - [known-J17](bug-known-J17-memory-of-a-small-node.md) A small node may not fit its memory
 - [known-J22](bug-known-J22-slow-readers.md) A slow reader, a guesser or a greeting may hold others up
-- [known-N19](bug-known-N19-unread-responses.md) A client that writes and never reads gets others refused
-- [known-N20](bug-known-N20-callers-that-never-read.md) Callers that never read keep large responses waiting at a proxy
+- [known-N19](bug-known-N19-unread-responses.md) A client that wrote and never read got others refused
+- [known-N20](bug-known-N20-callers-that-never-read.md) Callers that never read keep large responses waiting at a proxy (narrowed, and open)
 - [known-N23](bug-known-N23-one-user-fills-the-quota.md) One user can fill the quota for everyone
 - [known-N27](bug-known-N27-a-list-that-moves.md) A long list that moves to another node reads the bucket for most pages
 - [known-N28](bug-known-N28-a-proxy-without-processor-time.md) A proxy that lacks processor time collapses in an overload
@@ -794,6 +794,30 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [quorum-4](bug-quorum-4-short-stalls-keep-a-seat-empty.md) On a slow bucket, a node with short stalls never got its vote
 - [later-3, later-4](bug-later-3-a-recovery-during-a-change-of-key.md) After a recovery during a change of key, no node started
 - [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md) In an outage, a follower catches up one chunk at a time
-- [traces-1](bug-traces-1-a-throttled-winner-never-serves.md) On a throttled bucket, a winner that had been away never served (open in part)
-- [last-2](bug-last-2-a-recovery-names-a-retired-key.md) After an old chunk is put back, a recovery names a retired key first (open)
-- [seeds-1](bug-seeds-1-a-needless-takeover-of-two-voters.md) Of two voters, one that is cut off can depose a live leader (open)
+- [traces-1](bug-traces-1-a-throttled-winner-never-serves.md) On a throttled bucket, a winner that had been away never served
+- [last-2](bug-last-2-a-recovery-names-a-retired-key.md) After an old chunk was put back, a recovery named a retired key first
+- [seeds-1](bug-seeds-1-a-needless-takeover-of-two-voters.md) Of two voters, one that is cut off could depose a live leader
+- [calls-1](bug-calls-1-an-ended-token-times-out.md) Behind a balancer, a write whose token had ended was told `request timed out`
+- [chores-1](bug-chores-1-ondelete-over-an-earlier-install.md) Kubernetes refused `OnDelete` over an earlier install
+- [chores-2](bug-chores-2-an-override-that-stuck.md) `upgradeWhileNotReady` held for every later upgrade
+- [chores-3, chores-4](bug-chores-3-adopting-again-missed-a-second-branch.md) After a move, one check passed and another failed, both wrongly
+- [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy
+- [chores-6, chores-7](bug-chores-7-a-copied-closing-ended-the-nodes.md) The original's closed head was copied to the new home, and ended its nodes
+- [chores-8](bug-chores-8-three-small-ones.md) Three small faults of the commands (one is open)
+- [doors-1](bug-doors-1-paid-ahead-for-ever.md) Watches behind a proxy fell silent without end
+- [doors-2](bug-doors-2-an-observer-of-an-empty-election.md) An observer of an empty election missed winners in a failover
+- [doors-3](bug-doors-3-json-watchers-deadlock.md) One large revision stalls a node's JSON watchers, and most are cut off (open)
+- [doors-4](bug-doors-4-a-backup-on-a-disk-that-was-away.md) After its disk was away, a backup reported what it could not restore
+- [doors-5](bug-doors-5-a-token-ends-amid-a-resume.md) A password that was set while etcd's Go client resumed its watches ended some for good
+- [doors-6](bug-doors-6-one-error-misled-the-check.md) One passing error gave `cairn check` a false verdict
+- [F93, the rest](bug-known-F93-the-bucket-has-dropped-the-stretch.md) A quiet watch that lags ends as compacted once the bucket has dropped that stretch (open)
+- [lag-1](bug-lag-1-a-dropped-voter-stays-ready.md) A node behind a slow link stays ready after it has lost its vote (open)
+- [tally-2](bug-tally-2-a-hung-disk-stopped-handshakes.md) A hung disk stopped TLS handshakes
+- [tally-3](bug-tally-3-a-bad-backlog-file-stalled-watches.md) One bad file in the leader's backlog left watches silent
+- [tally-4, tally-5](bug-tally-4-a-stalled-follower-kept-its-watchers.md) A follower that stood still kept its watchers in silence
+- [waits-1](bug-waits-1-observers-and-candidates-at-a-cut-off-node.md) A node that was cut off kept its observers and candidates waiting
+- [waits-2](bug-waits-2-a-waiter-whose-lease-has-ended.md) A `Lock` or a `Campaign` whose lease had ended went on waiting
+- [waits-3](bug-waits-3-discovered-nodes-swap-addresses.md) A proxy used no node after those that it had discovered swapped addresses
+- [waits-4](bug-waits-4-an-error-says-applied-and-refused.md) One error said both that a write was applied and that it was refused
+- [waits-5](bug-waits-5-a-watch-in-no-account.md) A stream's first watch passed over the error of finding its account
+- [weakened-a20](bug-weakened-a20-a-repeat-after-a-compaction.md) A repeat of a transaction whose reads had been compacted got no response (open in part)

@@ -17,7 +17,7 @@
 | `TestTheHeadOfARecoveryOfVotersIsRefused…`, once, at a load of 250 | A takeover came between its look at the leader and its pause, so it woke a follower. | It wakes the holder of the head that it puts back. |
 | `TestRoutesRideOutARandomMixOfFaults`, once | Its pauses, one after another, left a node without a leader for 3 s. Two calls whose own deadlines of under 205 ms then ended were told the cause, as the manual says. The test knew such an end only by the plain words. | That story alone knows both. In the others this refusal still fails the test. |
 
-A second reader found the second change as strict. The first could have passed with nothing left to keep, so it also checks that after the kills.
+A second reader found each change of a test as strict for what it checks, and noted that the mix of faults no longer fails by accident when a node lacks a leader for 3 s. The first could have passed with nothing left to keep, so it also checks that after the kills.
 
 **Stories that fail beyond the seeds that CI tells.** A change to the protocol draws new dice, and can bring such a seed among the first ten.
 
