@@ -113,7 +113,7 @@ Fresh seeds, run by an author of the fixes. CI runs the first 10,000, and every 
 
 A promise that an open bug of the [README](../README.md#known-issues) breaks at a110f88 is **broken** here, even if every run kept it. Only the first two rows were seen to break, and the next seven were assigned by reading.
 F14, which strands etcd's own client, fits no numbered promise.
-"Held" speaks only of these runs. Other testers broke several such promises at 710dbe3 with reproductions of their own: [the journal](README.md#bugs) has those bugs.
+"Held" speaks only of these runs. Other testers broke several such promises at 710dbe3 with reproductions of their own: [the journal](bugs.md#bugs) has those bugs.
 
 | promises | verdict |
 |---|---|

@@ -156,9 +156,10 @@ func TestNoFileIsTooLong(t *testing.T) {
 
 func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
 	const index = "journal/README.md"
+	listed := read(t, index) + read(t, "journal/bugs.md")
 	for _, name := range files(t, ".md") {
-		if within(name, "journal") && name != index && !strings.Contains(read(t, index), "("+path.Base(name)+")") {
-			t.Errorf("%s does not list %s", index, name)
+		if within(name, "journal") && name != index && !strings.Contains(listed, "("+path.Base(name)+")") {
+			t.Errorf("neither %s nor its index of bugs lists %s", index, name)
 		}
 	}
 }
