@@ -44,3 +44,4 @@ A takeover still needs two reads where it needed one. In six runs of that test s
 **Not mended.** At one read a second some simulated takeovers still do not end, as with 13136ef0. In the one that was traced to its end, the listing of the records took each read, and left none for a record that had changed.
 
 **Tests.** `TestAThrottledStandbyTakesOver` and `TestTheLastOfTwoVotersTakesOverOnAThrottledBucket` in test/sim, each with a planted mistake. The first one's first draft allowed two reads a second, and it has the finder's three.
+`TestOneOfThreeVotersTakesOverAtOneReadASecond` in test/sim shows what is left, and is marked as expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // leaveOldRecords puts those of nodes that came and went, of which no running process has heard.
@@ -81,6 +82,19 @@ func TestTheLastOfTwoVotersTakesOverOnAThrottledBucket(t *testing.T) {
 		w.awaitService(w.config.Lease+20*second, w.others(old)...)
 		w.readsPerSecond = 0
 		old.process.resume()
+	})
+}
+
+// Most seeds take about two seconds.
+func TestOneOfThreeVotersTakesOverAtOneReadASecond(t *testing.T) {
+	known.SlowBug(t, "traces-1", "(?s)does not serve.*to finish taking over")
+	tellTimes(t, 100, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		old.kill()
+		w.readsPerSecond = 1
+		w.awaitService(60*second, w.others(old)...)
+		w.readsPerSecond = 0
+		old.start()
 	})
 }
 
