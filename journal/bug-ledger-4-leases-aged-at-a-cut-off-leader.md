@@ -23,3 +23,4 @@ To ask for two puts in a row lost none, but an idle leader took too long to make
 **Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or a put has landed. If an outage begins after that put, the clock runs until the leader notices, for about three seconds. Without voters it runs for longer.
 
 **Tests.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage`, `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffWhilePutsAreRefused` and `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` in test/sim, with planted mistakes.
+`TestAnAbandonedKeyLeaseEndsOnTimeThoughBothFollowersKeepStalling` in test/sim shows what is left of quorum-5, and is marked as expected to fail.

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // Its leader lease still runs, and the followers cannot take over.
@@ -57,9 +59,18 @@ func TestAHeldKeyLeaseOutlastsATakeoverThatASlowBucketCutsShort(t *testing.T) {
 }
 
 func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T) {
+	tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t, 10*second)
+}
+
+func TestAnAbandonedKeyLeaseEndsOnTimeThoughBothFollowersKeepStalling(t *testing.T) {
+	known.Bug(t, "quorum-5", "not so: the key lease has expired")
+	tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t, 2*second)
+}
+
+func tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t *testing.T, grace time.Duration) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader := w.quietKeyLease(10*second), w.holder()
-		for end := w.now + 2*l.ttl; w.now < end; w.runFor(100 * ms) {
+		for end := w.now + l.ttl + grace; w.now < end; w.runFor(100 * ms) {
 			resume := pauseOthers(w, leader)
 			w.runFor(3 * second)
 			resume()
