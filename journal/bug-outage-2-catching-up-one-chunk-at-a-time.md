@@ -13,3 +13,4 @@
 **Cost.** None with the shipped sizes, where one full chunk fills a message. A follower still gains only if half a backlog holds more than a round trip's writes.
 
 **Test.** `TestAFollowerCatchesUpInAnOutageThoughEachChunkHasOneWrite` in test/sim, with a planted mistake.
+`TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks` in test/sim shows what is left, and is marked as expected to fail.

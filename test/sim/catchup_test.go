@@ -1,25 +1,45 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
+)
 
 func TestAFollowerCatchesUpInAnOutageThoughEachChunkHasOneWrite(t *testing.T) {
-	tellOfCatchingUpFromTheSpill(t, 2<<10)
+	tellOfCatchingUpFromTheSpill(t, catchUpPlan(2<<10), 0)
 }
 
 func TestAFollowerCatchesUpInAnOutageOverALongLink(t *testing.T) {
-	tellOfCatchingUpFromTheSpill(t, 256<<10)
+	tellOfCatchingUpFromTheSpill(t, catchUpPlan(256<<10), 0)
 }
 
-func tellOfCatchingUpFromTheSpill(t *testing.T, chunkBytes int64) {
+// Half a window has room for several times those writes.
+func TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks(t *testing.T) {
+	known.SlowBug(t, "outage-2", "does not serve")
+	p := catchUpPlan(2 << 10)
+	p.config.WindowBytes = 1 << 20
+	tellOfCatchingUpFromTheSpill(t, p, 1500*ms)
+}
+
+func catchUpPlan(chunkBytes int64) plan {
 	p := spillPlan(3)
 	p.config.ChunkBytes, p.linkLatency, p.memoryBytes = chunkBytes, 40*ms, 0
 	p.config.WindowBytes, p.config.BacklogBytes, p.requestGap = 256<<10, 1<<20, 15*ms
+	return p
+}
+
+func tellOfCatchingUpFromTheSpill(t *testing.T, p plan, delay time.Duration) {
 	tellWithOutageLease(t, p, func(w *world) {
 		away, heal := w.follower(), refusedPuts(w, nil)
 		resume := pause(w, away)
 		w.runFor(10 * second)
+		link := w.path(away, w.holder())
+		link.delay += delay
 		resume()
 		w.awaitService(serviceLimit, away)
+		link.delay -= delay
 		heal()
 	})
 }
