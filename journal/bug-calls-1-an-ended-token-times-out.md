@@ -16,3 +16,4 @@ To mark first copies as repeats has the same hole, by reading.
 **Left.** A write still ends as unknown if it is the first of its proxy to stray, or if its password is set while it is under way. That answer is true.
 
 **Tests.** In internal/server/proxy, `TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded` failed before. `TestAWriteWhoseTokenEndsOnceItHasStrayedIsNotToldToSignInAgain` guards against last-3.
+`TestAProxysFirstWriteToStrayIsToldThatItsTokenHasEnded` in internal/server/proxy shows what is left, and is marked as expected to fail.
