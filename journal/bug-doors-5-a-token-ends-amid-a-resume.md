@@ -13,3 +13,4 @@
 **Left,** by reading: a stream's very first watch is still refused if `auth enable` comes just before it.
 
 **Test.** `TestAStockClientLosesNoWatchThatItAsksForJustAsItsPasswordIsSet` in internal/server/etcdapi failed before.
+`TestAStockClientKeepsAFirstWatchThatItAsksForJustAsAuthenticationIsTurnedOn` in internal/server/etcdapi shows what is left, and is marked as expected to fail.
