@@ -25,3 +25,4 @@ and undo some of [760](760-the-queue-behind-the-door.md).
 **Left.** At a proxy an account is an address, so callers that share one are still judged together, whatever their tokens.
 
 **Test.** `TestAClientThatWritesAndNeverReadsGetsNoOtherRefused` in `internal/base/quota` was marked. It keeps its numbers, and has a second case, in which an overload has just passed.
+`TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` in internal/server/proxy shows what is left, and is marked as expected to fail.
