@@ -11,3 +11,4 @@ Calling it damage for every reader was turned down: a restore or a snapshot woul
 **Left.** The result differs if the other node's records have other previous values. A follower that needs a file which cannot be mended waits for the bucket, and [sends its watchers away](bug-tally-4-a-stalled-follower-kept-its-watchers.md). A leader that hands over for such a file still blames the bucket.
 
 **Tests.** `TestAWatchIsServedInAnOutageThoughAFileOfItsNodesBacklogIsDamaged` and `TestAWatchEndsIfNoNodeCanMendTheBacklog` in test/recovery.
+`TestAFollowerCatchesUpInAnOutageThoughNoNodeCanMendTheBacklog` in test/recovery shows what is left, and is marked as expected to fail.

@@ -1,15 +1,19 @@
 package recovery
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAWatchIsServedInAnOutageThoughAFileOfItsNodesBacklogIsDamaged(t *testing.T) {
@@ -33,12 +37,8 @@ func TestAWatchIsServedInAnOutageThoughAFileOfItsNodesBacklogIsDamaged(t *testin
 	t.Errorf("the watch lacks %d events", len(keys))
 }
 
-func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
-	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
-	first := s.put(s.leader, "before", "")
-	s.cutFromBucket()
-	s.putUntilSpilled(s.leader, "k")
-	s.other.Kill()
+// damageBothBacklogs writes on, and then damages early files of the leader and the survivor.
+func (s *scene) damageBothBacklogs() {
 	s.putUntilSpilled(s.survivor, "later")
 	for _, dir := range []string{s.survivor.DataDir, s.leader.DataDir} {
 		files, err := filepath.Glob(filepath.Join(dir, archive.SpillDir, "chunks*"))
@@ -47,6 +47,15 @@ func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
 			s.must(os.Truncate(file, 20))
 		}
 	}
+}
+
+func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+	first := s.put(s.leader, "before", "")
+	s.cutFromBucket()
+	s.putUntilSpilled(s.leader, "k")
+	s.other.Kill()
+	s.damageBothBacklogs()
 	var err error
 	for r := range clustertest.Client(t, s.leader.ClientAddress).Watch(s.ctx, "k-", clientv3.WithPrefix(), clientv3.WithRev(first)) {
 		err = r.Err()
@@ -56,4 +65,23 @@ func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
 		t.Fatalf("the watch ended with %v", err)
 	}
 	s.awaitMention(s.leader, named)
+}
+
+func TestAFollowerCatchesUpInAnOutageThoughNoNodeCanMendTheBacklog(t *testing.T) {
+	known.SlowBug(t, "tally-3", "(?s)the follower has not caught up.*cannot read the backlog from the disk")
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+	s.cutFromBucket()
+	s.other.Pause()
+	s.putUntilSpilled(s.leader, "k")
+	s.damageBothBacklogs()
+	s.other.Resume()
+	ctx, cancel := context.WithTimeout(s.ctx, 20*time.Second)
+	defer cancel()
+	c := clustertest.Client(t, s.other.ClientAddress)
+	if err := cluster.Await(ctx, "a read", func(ctx context.Context) error {
+		_, err := c.Get(ctx, "later-79")
+		return err
+	}); err != nil {
+		t.Fatal("the follower has not caught up:", err)
+	}
 }
