@@ -21,6 +21,9 @@ const (
 	// The first repeat goes at once. The pause before each later one doubles.
 	pauseMin = 10 * time.Millisecond
 	pauseMax = 500 * time.Millisecond
+	// A node that is behind is asked again until the pause has grown past catchUpPauseMax. Most catch up
+	// by then, and an Affinity that left at once could never settle on a learner.
+	catchUpPauseMax = 16 * pauseMin
 	// An attempt that lasted healthyAfter, which is longer than a node lets a read
 	// wait, was a stream that worked. Its failure starts a new count.
 	healthyAfter = 25 * time.Second
@@ -166,7 +169,11 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if !transient(failure) && !signedInAgain(ctx, failure) || l.lacksLeader(failure) {
 		return failure
 	}
-	return l.backOff(ctx, failure)
+	err := l.backOff(ctx, failure)
+	if err == nil && errors.Is(failure, errBehind) && l.pause <= catchUpPauseMax {
+		l.stay()
+	}
+	return err
 }
 
 // worked reports whether the last attempt was doing its job until it failed.

@@ -96,3 +96,19 @@ func TestOnlySoManyRefusedWritesAreSentAgainAtATimeAndAllGetThrough(t *testing.T
 		}
 	})
 }
+
+func TestANodeThatIsBehindHasAMomentToCatchUpBeforeItIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: pb.KV_Range_FullMethodName}
+		behind, began := new(node), time.Now()
+		for loop.begin(t.Context()); loop.last.avoid != behind; loop.begin(t.Context()) {
+			loop.last.picked.Store(behind)
+			if err := loop.again(t.Context(), errBehind); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took < 50*time.Millisecond || took > 500*time.Millisecond {
+			t.Errorf("the node was left after %v", took)
+		}
+	})
+}
