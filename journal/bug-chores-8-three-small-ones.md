@@ -1,4 +1,4 @@
-# chores-8: three small faults of the commands (one is open)
+# chores-8: three small faults of the commands
 
 **Found by** an independent test of the operator's tools. 13136ef0 has all three.
 
@@ -8,4 +8,7 @@ Those slips are now undone before the check. `TestAMistypedVariableIsRefusedAndO
 **`cairn restore --revision` refused a confirmed revision that had yet to be uploaded,** and named an older one. It waited only for the present or for a time.
 It now waits for a revision beyond the head too, so one that will never come can take a lease to be refused. `TestARestoreWaitsForAConfirmedRevisionToBeUploaded` in test/e2e failed before.
 
-**Open: a restore or an import that is killed just after it has put the head fails when it is run again,** with `the bucket already holds a cluster`. That cluster is whole. No fix was tried, and it has no test.
+**A restore or an import that was killed just after it had put the head failed when it was run again,** with `the bucket already holds a cluster`, though that cluster was whole and its own.
+A first head with no identity now counts as an interrupted run. If its history starts at the very position that is to be written, checksum included, the second run gives it its identity and reports it.
+Otherwise it is refused with that cluster's id and revision. That is also what a restore of the present gets if its source has gone on since: `--revision` then finishes it. Once the identity is written, the run counts as finished.
+`TestARunThatIsInterruptedAfterItsHeadIsFinishedOnlyByItsLike` in internal/storage/archive/bootstrap failed before.

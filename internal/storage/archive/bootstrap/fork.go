@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 	"github.com/cairn-kv/cairn/internal/storage/archive/spool"
 )
@@ -32,18 +33,43 @@ func CheckNoCluster(ctx context.Context, a *archive.Archive) error {
 	return err
 }
 
+// CheckDestination is CheckNoCluster for Fork and Import. It passes a cluster whose maker
+// was interrupted between its head and its identity, and returns that head.
+func CheckDestination(ctx context.Context, a *archive.Archive) (*head.Head, error) {
+	refusal := CheckNoCluster(ctx, a)
+	if !errors.Is(refusal, ErrClusterExists) || a.Options().URL == "" {
+		return nil, refusal
+	}
+	if v, err := a.CheckedHead(ctx); err == nil && v.Counter == 1 && v.Floor.Index > 0 {
+		if id, err := identity.Read(ctx, a, v.Cluster); err == nil && id == 0 {
+			return &v.Head, nil
+		}
+	}
+	return nil, refusal
+}
+
+// finish completes a cluster that CheckDestination has passed, if it was made from that very state.
+func finish(ctx context.Context, a *archive.Archive, earlier *head.Head, state *store.State) error {
+	if earlier.Floor != state.Position() || earlier.Tip.Revision < entry.JumpMin { // a copy of a running etcd has not jumped
+		return fmt.Errorf("%w: an interrupted run made cluster %x from other data, as of revision %d", ErrClusterExists, earlier.Cluster, earlier.Floor.Revision)
+	}
+	_, err := identity.Ensure(ctx, a, earlier.Cluster)
+	return err
+}
+
 // Fork makes a new cluster, with that id, in the empty archive to, from a's state
 // at a moment. It returns the state that it forked, and the new head.
 //
 // The new cluster's revision is beyond any that the old one or an earlier fork has used, and
 // all before it is compacted, so a client that strays across is told to start
-// afresh. Of a, it changes only the ledger. It writes the head last, so if it is interrupted no
-// cluster exists yet, and it can be run again.
+// afresh. Of a, it changes only the ledger. It writes the head after the data, so if it is interrupted
+// the cluster is whole or does not exist, and it can be run again.
 func Fork(ctx context.Context, a *archive.Archive, to *archive.Archive, at archive.RestorePoint, cluster uint64) (*store.State, head.Head, error) {
 	if _, err := a.ExistingHead(ctx); err != nil {
 		return nil, head.Head{}, fmt.Errorf("source: %w", err)
 	}
-	if err := CheckNoCluster(ctx, to); err != nil {
+	earlier, err := CheckDestination(ctx, to)
+	if err != nil {
 		return nil, head.Head{}, fmt.Errorf("destination: %w", err)
 	}
 	state, source, err := a.ConfirmedAt(ctx, at)
@@ -52,6 +78,9 @@ func Fork(ctx context.Context, a *archive.Archive, to *archive.Archive, at archi
 	}
 	if state.Source().Importing() {
 		return nil, head.Head{}, errImporting
+	}
+	if earlier != nil {
+		return state, *earlier, finish(ctx, to, earlier, state)
 	}
 	values, err := spool.Values(ctx, a, source.Manifest, archive.AllKeys(state))
 	if err != nil {
@@ -67,6 +96,9 @@ func Fork(ctx context.Context, a *archive.Archive, to *archive.Archive, at archi
 // Import is Found for a state that was kept elsewhere. Its source has gone on since, if only
 // to end key leases, and watchers have seen those revisions. So it jumps, as a fork does.
 func Import(ctx context.Context, a *archive.Archive, h head.Head, state *store.State) (head.Head, error) {
+	if earlier, err := CheckDestination(ctx, a); err == nil && earlier != nil {
+		return *earlier, finish(ctx, a, earlier, state)
+	}
 	return found(ctx, a, h, state, alreadyLoaded, func() (entry.Body, error) { return revisions.JumpPast(ctx, a, state.Revision()) })
 }
 

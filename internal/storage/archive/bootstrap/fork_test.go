@@ -3,6 +3,7 @@ package bootstrap_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,46 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 	}
 	if _, _, err := Fork(l.Ctx, l.Reader(), to, at, 100); !errors.Is(err, ErrClusterExists) {
 		t.Errorf("forking over a cluster: %v", err)
+	}
+}
+
+func TestARunThatIsInterruptedAfterItsHeadIsFinishedOnlyByItsLike(t *testing.T) {
+	l := NewLeader(t, Small, archive.Policy{})
+	l.Run(3, 3)
+	other := l.State()
+	l.Run(3, 3)
+	for name, run := range map[string]func(*archive.Archive, *store.State, uint64) (head.Head, error){
+		"restore": func(to *archive.Archive, state *store.State, cluster uint64) (head.Head, error) {
+			_, h, err := Fork(l.Ctx, l.Reader(), to, archive.RestorePoint{Revision: state.Revision()}, cluster)
+			return h, err
+		},
+		"import": func(to *archive.Archive, state *store.State, cluster uint64) (head.Head, error) {
+			seed := store.Seed{Revision: 5, Checksum: state.Position().Checksum}
+			return Import(l.Ctx, to, head.Head{Cluster: cluster, Lease: time.Second, Replicas: 1, Quorum: 1}, Must(seed.State()))
+		},
+	} {
+		target, options := &Spy{Bucket: memory.New(time.Now), Requests: map[string]int{}}, l.Opts
+		options.URL = "s3://bucket/" + name
+		to := archive.New(target, options)
+		target.Intercept(func(verb, object string) error {
+			if verb == "put" && strings.HasPrefix(object, "identity/") {
+				return ErrFlaky
+			}
+			return nil
+		})
+		if _, err := run(to, l.State(), 97); !errors.Is(err, ErrFlaky) {
+			t.Fatalf("the first %s: %v", name, err)
+		}
+		target.Intercept(nil)
+		if _, err := run(to, other, 98); !errors.Is(err, ErrClusterExists) {
+			t.Errorf("%s of other data: %v", name, err)
+		}
+		if h, err := run(to, l.State(), 99); err != nil || h.Cluster != 97 {
+			t.Errorf("the same %s: cluster %d, %v", name, h.Cluster, err)
+		}
+		if _, err := run(to, l.State(), 100); !errors.Is(err, ErrClusterExists) {
+			t.Errorf("%s over a finished one: %v", name, err)
+		}
 	}
 }
 
