@@ -14,11 +14,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 	"github.com/cairn-kv/cairn/internal/watch"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestManyJSONWatchersAllGetALargeDeletion(t *testing.T) {
-	known.SlowBug(t, "doors-3", "a watcher got no events")
 	const watchers = 20
 	n := historytest.Start(t, historytest.Options{Values: values.Options{MemoryBytes: 64 << 20}})
 	putKeys(n, "a", 60, strings.Repeat("v", 100<<10))
@@ -27,7 +25,7 @@ func TestManyJSONWatchersAllGetALargeDeletion(t *testing.T) {
 	server := etcdapi.New(apitest.NewNode(t), n.History, hub, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 64 << 20}})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Stop(t.Context()) })
-	heard, browser := make(chan []byte, watchers), &http.Client{Timeout: 25 * time.Second}
+	heard, browser := make(chan []byte, watchers), &http.Client{Timeout: 5 * time.Minute} // so much JSON is slow under the race detector
 	for range watchers {
 		r := must(browser.Post("http://"+l.Addr().String()+"/v3/watch", "application/json", strings.NewReader(`{"create_request":{"key":"YQ==","range_end":"Yg==","prev_kv":true}}`)))
 		defer r.Body.Close()

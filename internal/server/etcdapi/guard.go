@@ -111,7 +111,7 @@ func (s *Server) endUnreadWatches() {
 	for wait.Sleep(s.running, grpcserver.StallTimeout) == nil {
 		short, ended := s.hub.ShortOfMemory(), 0
 		for g := range s.guards.Range {
-			if call := grpcserver.CallOf(g.(*watchGuard).ctx); call.Stalled() && short {
+			if call := grpcserver.CallOf(g.(*watchGuard).ctx); call.Stalled() && short && !s.HoldsBack(call.Context()) {
 				call.Abort()
 				ended++
 			}

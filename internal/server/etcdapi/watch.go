@@ -40,7 +40,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	g := &watchGuard{server: s.Server, ctx: ctx, end: cancel, stream: stream, stays: stays, stranger: frontend.IsStranger(ctx)}
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
 	out.workarounds = workarounds.For(out.UserAgent())
-	stream.Shortcut, stream.HoldsAnswers = out, true
+	stream.Shortcut, stream.HoldsAnswers, stream.ReaderPays = out, true, frontend.IsGateways(ctx)
 	stream.Resumable, stream.GoClient = extension.IsResumable(ctx), workarounds.IsGoClient(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
 	g.usesToken = stream.Resumable || out.workarounds.KeepsItsToken()

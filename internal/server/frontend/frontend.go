@@ -34,6 +34,7 @@ type Frontend struct {
 	subscribers sync.Map      // a set of *subscriber
 	views       views
 	sockets     sync.Map       // see socketKey
+	heldBack    sync.Map       // has the names of the gateway's watches that wait for room
 	warnings    rate.Sometimes // keeps strangers from filling the log
 
 	running context.Context // ends when Stop begins
@@ -64,7 +65,7 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 	s.warnings.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteHTTP1, ConnState: trackHTTP1}
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
-		Account: s.ClientFor, Prepaid: isGateways, OverLimit: LimitError,
+		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError,
 		Vet:   s.vetMessage,
 		Unary: s.Intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
