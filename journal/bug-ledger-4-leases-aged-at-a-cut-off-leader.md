@@ -12,15 +12,17 @@
 
 **Tried, and undone.** The clock ran if the leader had seen the head since. A further test (last-1) then refused puts, so that no follower could take over, and a held lease ended. That is worse than a late expiry.
 
-**Fix of quorum-5** (`goesOnAlone`). The clock runs without a quorum only if the leader's newest head was put without one, the next put is not overdue, and the head has been seen in the last three seconds.
-That put must have been sent after the followers had time to bid. The finder's lease of 10 s now lasts 20 s (12 s with 13136ef0), and last-1's held lease stays.
+**Tried again, and undone.** The clock ran without a quorum only if the leader's newest head was put without one, the next put was not overdue, and the head had been seen in the last three seconds.
+That put had to have been sent after the followers had time to bid. The finder's lease of 10 s then lasted 20 s (12 s with 13136ef0), and last-1's held lease stayed.
+An independent test then ended held leases in two more ways, as 13136ef0 does: by a second cut just after the quorum was back (votes-2), and by refused listings, with which the leader begins no put (votes-3).
+To forget that put once the quorum is heard mends votes-2, but the abandoned lease then outlives its story again. So all of it was taken out, and quorum-5 is open.
 
-**What failed.** At first any such put counted. A sweep of the moment at which puts begin to be refused then lost a held lease in 5 runs of 768, all with 2 s puts: the leader's got through, and the bids did not.
+In that attempt, at first any such put counted. A sweep of the moment at which puts begin to be refused then lost a held lease in 5 runs of 768, all with 2 s puts: the leader's got through, and the bids did not.
 To ask for two puts in a row lost none, but an idle leader took too long to make them.
 
 **Not built.** To credit the time only once the next put has landed would make the clock jump, and so shorten leases that were renewed meanwhile.
 
-**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or a put has landed. If an outage begins after that put, the clock runs until the leader notices, for about three seconds. Without voters it runs for longer.
+**Cost.** Each time that a leader loses its quorum, an abandoned lease gains the time until the quorum is back or the voters have changed.
 
-**Tests.** `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffEarlyInAnOutage`, `TestAHeldKeyLeaseOutlastsALeaderThatIsCutOffWhilePutsAreRefused` and `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` in test/sim, with planted mistakes.
-`TestAnAbandonedKeyLeaseEndsOnTimeThoughBothFollowersKeepStalling` in test/sim shows what is left of quorum-5, and is marked as expected to fail.
+**Tests.** The stories `TestAHeldKeyLeaseOutlasts...` in test/sim/leaseclock_test.go, with a planted mistake. Those of votes-2 and votes-3 failed with the second attempt.
+`TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` shows quorum-5, and is marked.

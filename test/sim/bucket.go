@@ -71,6 +71,7 @@ type weather struct {
 	refusesPuts  bool
 	refusesReads bool
 	refusesLists bool
+	ignoresLists bool
 	slowWrites   time.Duration
 	slowReplies  time.Duration
 	flaky        float64 // the chance that one fails, lands late or loses its reply
@@ -201,6 +202,9 @@ func (r remote) GetRange(ctx context.Context, name string, offset, length int64)
 func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
 	if r.p.node.weather.refusesLists {
 		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, r.p.w.bucketLatency))
+	}
+	if r.p.node.weather.ignoresLists {
+		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
 	}
 	return request(r, ctx, false, func() ([]bucket.Object, error) { return r.p.w.objects.List(context.Background(), prefix) })
 }

@@ -31,15 +31,49 @@ func tellOfAHeldKeyLeaseAtALeaderThatIsCutOff(t *testing.T, outage fault) {
 	})
 }
 
+func TestAHeldKeyLeaseOutlastsACutThatFollowsAStallOfTheFollowers(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, leader, follower := w.quietKeyLease(3*second), w.holder(), w.follower()
+		resume := pauseOthers(w, leader)
+		w.renewFor(leader, l, 2*second) // which goes on through the bucket
+		resume()
+		w.renewFor(follower, l, 300*ms)
+		heal, reconnect := refusedPuts(w, nil), w.isolate(leader)
+		w.renewFor(follower, l, 7*second)
+		reconnect()
+		heal()
+		w.renewFor(follower, l, 7*second)
+		w.idle = false
+		w.expect(l.alive, "the key lease has lasted")
+	})
+}
+
+func TestAHeldKeyLeaseOutlastsALoneLeaderThatCannotList(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, leader, follower := w.quietKeyLease(8*second), w.holder(), w.follower()
+		reconnect := both(w.isolate(leader), w.isolate(follower))
+		w.renewFor(leader, l, 2*second) // which goes on through the bucket
+		setWeather(weather{refusesLists: true}, w.nodes...)
+		w.renewFor(follower, l, 13*second)
+		reconnect()
+		w.clearWeather()
+		w.renewFor(follower, l, 7*second)
+		w.idle = false
+		w.expect(l.alive, "the key lease has lasted")
+	})
+}
+
+func (w *world) renewFor(n *node, l *keyLease, d time.Duration) {
+	for end := w.now + d; w.now < end; w.runFor(100 * ms) {
+		n.process.renewKeyLease(l, ages)
+	}
+}
+
 // The leader's last put gets through, and the followers' bids come too late.
 func TestAHeldKeyLeaseOutlastsATakeoverThatASlowBucketCutsShort(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader, follower := w.quietKeyLease(2*second), w.holder(), w.follower()
-		renew := func(d time.Duration) {
-			for end := w.now + d; w.now < end; w.runFor(100 * ms) {
-				follower.process.renewKeyLease(l, ages)
-			}
-		}
+		renew := func(d time.Duration) { w.renewFor(follower, l, d) }
 		renew(3 * second)
 		for last := w.head.Counter; w.head.Counter == last; {
 			renew(100 * ms)
@@ -59,18 +93,10 @@ func TestAHeldKeyLeaseOutlastsATakeoverThatASlowBucketCutsShort(t *testing.T) {
 }
 
 func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T) {
-	tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t, 10*second)
-}
-
-func TestAnAbandonedKeyLeaseEndsOnTimeThoughBothFollowersKeepStalling(t *testing.T) {
-	known.Bug(t, "quorum-5", "not so: the key lease has expired")
-	tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t, 2*second)
-}
-
-func tellOfAnAbandonedKeyLeaseWhileTheFollowersStall(t *testing.T, grace time.Duration) {
+	known.Bug(t, "quorum-5", "the key lease has expired")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader := w.quietKeyLease(10*second), w.holder()
-		for end := w.now + l.ttl + grace; w.now < end; w.runFor(100 * ms) {
+		for end := w.now + 2*l.ttl; w.now < end; w.runFor(100 * ms) {
 			resume := pauseOthers(w, leader)
 			w.runFor(3 * second)
 			resume()
@@ -111,11 +137,5 @@ func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 
 func init() {
 	mistakes = append(mistakes, mistake{name: "key leases age at a leader that is cut off", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
-		{"replication/replica/decide.go", "r.CutOff() || ", ""}}},
-		mistake{name: "key leases age at a leader that can only read the head", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
-			{"replication/protocol/contact.go", "l.solitude.proved && ", ""}}},
-		mistake{name: "key leases age only with a quorum", story: "TestAnAbandonedKeyLeaseEndsAtALeader", edits: []edit{
-			{"replication/protocol/contact.go", "l.solitude.proved && ", "false && "}}},
-		mistake{name: "key leases age after a put that the followers could not match", story: "TestAHeldKeyLeaseOutlastsATakeover", edits: []edit{
-			{"replication/protocol/contact.go", "+took", "+took*0"}}})
+		{"replication/replica/decide.go", "r.CutOff() || ", ""}}})
 }

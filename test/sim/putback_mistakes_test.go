@@ -11,7 +11,9 @@ func init() {
 		mistake{name: "voters that vouched before the record landed do for the records", story: "TestALeaderThatCannotListGoesByNoHead", edits: []edit{
 			{"replication/protocol/announce.go", "probe: n.toldProbe", "probe: n.probe"}}},
 		mistake{name: "no change of the voters does without the records", story: "TestALearnerTakesAnEmptySeatThoughTheBucketRefuses", edits: []edit{
-			{"replication/protocol/announce.go", "!n.unlisted", "true"}}},
+			{"replication/protocol/announce.go", "n.seenAt == 0", "true"}}},
+		mistake{name: "a change of the voters waits for a listing that hangs", story: "TestALeaderOutlastsAFollowerThoughTheBucketAnswersNoListing", edits: []edit{
+			{"replication/protocol/announce.go", "n.seenAt == 0", "n.seenAt == 0 || !n.checked"}}},
 		mistake{name: "a leader that was away reads only the records", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
 			{traces, "rest = m.traces(1, true)", ""}}},
 		mistake{name: "a leader that has just heard its voters looks for no successor", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{

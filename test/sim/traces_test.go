@@ -349,6 +349,19 @@ func TestAFirstWinnerStaysHaltedThoughTheSecondBranchHasOvertakenIt(t *testing.T
 	})
 }
 
+func TestALeaderOutlastsAFollowerThoughTheBucketAnswersNoListing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader, follower, epoch := w.holder(), w.follower(), w.head.Epoch
+		setWeather(weather{ignoresLists: true}, w.nodes...)
+		follower.kill()
+		w.runFor(30 * second)
+		w.expect(w.head.Epoch == epoch, "the leader has kept its lease")
+		w.awaitService(second, leader)
+		w.clearWeather()
+		follower.start()
+	})
+}
+
 func TestALearnerTakesAnEmptySeatThoughTheBucketRefusesListings(t *testing.T) {
 	tell(t, usualPlan(4, 3), func(w *world) {
 		leader := w.holder()

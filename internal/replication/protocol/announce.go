@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -18,7 +19,7 @@ type announcement struct {
 	checked   bool
 	checkAt   MonoTime // not before
 	split     bool     // in some check one read was answered and the other was not
-	unlisted  bool     // in some check the head was in place, and the records could not be read
+	seenAt    MonoTime // when a check first found the head in place, or 0
 }
 
 // announce reports whether the head with that counter is announced, and sees to the reads.
@@ -39,14 +40,13 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 		if answers++; answers == 2 {
 			a.checked, a.checkAt = true, l.now+max(l.listPause(), l.Heartbeat)
 			a.split = a.split || gotRecords != (inPlace != nil)
-			a.unlisted = a.unlisted || inPlace != nil && !gotRecords
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
 	gotHead := func(v head.Version, usable bool) {
 		if usable {
 			l.learnHead(v) // which deposes this leader, unless the head is its own
-			inPlace = &v.Head
+			inPlace, a.seenAt = &v.Head, cmp.Or(a.seenAt, l.now)
 		}
 		answered()
 	}
@@ -206,10 +206,10 @@ func (l *leader) mayAdopt(n *landing) bool {
 	return l.heard(&n.announcement, n.Counter) || l.vouchedSinceTold(n)
 }
 
-// vouchedSinceTold reports whether the voters make up for records that cannot be read. If they had not
+// vouchedSinceTold reports whether the voters make up for records that are late or refused. If they had not
 // sealed the epoch after this leader's record had landed, any rival bids later still, and so finds that record.
 func (l *leader) vouchedSinceTold(n *landing) bool {
-	if !n.unlisted || !l.win.announced || len(l.head.Voters) < 2 {
+	if n.seenAt == 0 || l.now < n.seenAt+l.ProgressTimeout || !l.win.announced || len(l.head.Voters) < 2 {
 		return false
 	}
 	if n.toldProbe == 0 {

@@ -42,37 +42,8 @@ func (l *leader) hearsVoters() bool {
 	return l.quorumIs(l.live)
 }
 
-// CutOff reports whether this node leads, no longer hears a quorum of the head's voters, and has not gone on without them.
-func (m *Machine) CutOff() bool {
-	return m.leader != nil && !m.leader.hearsVoters() && !m.leader.goesOnAlone()
-}
-
-// A solitude is a run of heads that a leader has made without hearing its voters.
-type solitude struct {
-	since  MonoTime // when it last heard them before those, or 0
-	proved bool
-}
-
-// noteSolitude is called as a head is made.
-func (l *leader) noteSolitude() {
-	if l.hearsVoters() {
-		l.solitude = solitude{}
-	} else if l.solitude.since == 0 {
-		l.solitude.since = l.outage.quorumAt
-	}
-}
-
-// proveSolitude takes in a put that has landed. If it was sent after the followers had time
-// to miss their leader, try the bucket and bid, then it is not the bucket that has held them up.
-func (l *leader) proveSolitude(p *headPut) {
-	s, took := &l.solitude, l.now-p.firstSent
-	s.proved = s.since != 0 && p.firstSent >= s.since+l.ProgressTimeout+took
-}
-
-// goesOnAlone reports whether that is so, and the bucket has not failed since.
-func (l *leader) goesOnAlone() bool {
-	return l.solitude.proved && !l.bound() && l.now < l.headSeenAt+l.BucketTimeout && (l.put == nil || !l.putOverdue())
-}
+// CutOff reports whether this node leads, and no longer hears a quorum of the head's voters.
+func (m *Machine) CutOff() bool { return m.leader != nil && !m.leader.hearsVoters() }
 
 // quorumIs reports whether this leader and the voters of which that holds make a quorum.
 func (l *leader) quorumIs(that func(*peer) bool) bool {

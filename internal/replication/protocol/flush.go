@@ -203,7 +203,6 @@ func (l *leader) renew(next head.Head, landed func()) {
 		next.Lapses, l.lapsed = next.Lapses+1, false
 	}
 	probe, later := l.newProbe(), l.announcesLater(&next)
-	l.noteSolitude()
 	l.putHead(next, 1, func(p *headPut, ok bool) {
 		if ok && l == l.leader {
 			c := claim{counter: p.head.Counter, tip: next.Tip.Index, leaseEnd: p.firstSent + next.Lease, probe: probe}
@@ -213,7 +212,6 @@ func (l *leader) renew(next head.Head, landed func()) {
 			} else {
 				l.goBy(c)
 			}
-			l.proveSolitude(p)
 			l.noteRenewal(l.now - p.firstSent)
 			landed()
 		}
