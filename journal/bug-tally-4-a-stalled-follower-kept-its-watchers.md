@@ -4,7 +4,9 @@
 
 **Cause.** A node counted as left behind only if it had no leader, and the head had passed its log. These nodes heard their leader.
 
-**Fix.** A follower also counts as left behind once it has shown nothing new for 5 s while its leader has committed more. That is the effect of every such cause. It then acts as a node without a leader, and says what it waits for. A pause of its own process, its start and a takeover do not count.
+**Fix.** A follower also counts as left behind once it has shown nothing new for 5 s while its leader has committed more. That is the effect of every such cause. It then sends its watchers away, fails `/serving`, and says what it waits for. A pause of its own process, its start and a takeover do not count.
+
+**What failed.** At first it also said that it had no leader. An independent test (wears-3) showed that it then refused the renewals of etcd's Go client, which require one, and a held lease ended.
 
 **Cost.** A running node whose restore takes over 5 s sends its watchers away, though it would have served them later.
 

@@ -21,6 +21,11 @@ func TestAFollowerThatCannotStoreTheBacklogSendsItsWatchersAway(t *testing.T) {
 	s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k-79")}}}))
 	_, err = stream.Recv()
 	s.must(err)
+	holder := clustertest.Client(t, s.other.ClientAddress)
+	lease, err := holder.Grant(s.ctx, 15)
+	s.must(err)
+	renewals, err := holder.KeepAlive(s.ctx, lease.ID)
+	s.must(err)
 	reconnect := s.cutFromBucket()
 	s.must(os.WriteFile(filepath.Join(s.other.DataDir, archive.SpillDir), nil, 0o600))
 	s.putUntilSpilled(s.leader, "k")
@@ -34,6 +39,11 @@ func TestAFollowerThatCannotStoreTheBacklogSendsItsWatchersAway(t *testing.T) {
 		t.Error("/serving passes")
 	}
 	s.awaitMention(s.other, "going on without this node")
+	for range len(renewals) + 2 {
+		if <-renewals == nil {
+			t.Fatal("it has stopped renewing a key lease, though it hears its leader")
+		}
+	}
 	reconnect()
 	s.must(cluster.Await(s.ctx, "it to serve again", func(ctx context.Context) error {
 		_, err := s.other.Get(ctx, "/serving")
