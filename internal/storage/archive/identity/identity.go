@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -51,15 +51,15 @@ func locationOf(bucketURL string) string {
 	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
 }
 
-// isAt reports whether a is at that location. A directory may have several paths.
+// isAt reports whether a is at that location. A directory may be reached through a link.
+// One in the location itself is not followed, since it may have been turned to a copy.
 func isAt(a *archive.Archive, where string) bool {
-	stat := func(location string) (info os.FileInfo) {
-		if path, local := strings.CutPrefix(location, "file://"); local {
-			info, _ = os.Stat(path) // one that cannot be found is the same as no other
+	if path, local := strings.CutPrefix(location(a), "file://"); local {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil && "file://"+resolved == where {
+			return true
 		}
-		return info
 	}
-	return where == location(a) || os.SameFile(stat(location(a)), stat(where))
+	return where == location(a)
 }
 
 // Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy if the bucket is not its home.

@@ -254,3 +254,13 @@ func TestADirectoryIsItselfThroughALink(t *testing.T) {
 		}
 	}
 }
+
+func TestTurningALinkMakesNoOtherPathTheHome(t *testing.T) {
+	copied, link, store := t.TempDir(), filepath.Join(t.TempDir(), "link"), memory.New(time.Now)
+	Must(0, os.Symlink(t.TempDir(), link))
+	Must(Ensure(t.Context(), openAt(store, "file://"+link), homeCluster))
+	Must(0, errors.Join(os.Remove(link), os.Symlink(copied, link)))
+	if _, err := Read(t.Context(), openAt(store, "file://"+copied), homeCluster); !errors.Is(err, ErrCopy) {
+		t.Errorf("got %v", err)
+	}
+}
