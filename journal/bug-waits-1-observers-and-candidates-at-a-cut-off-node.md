@@ -7,10 +7,12 @@ Nobody else can win while that candidate renews its lease at another node.
 
 **Cause.** A node that is left behind ends its watch streams. These calls watch inside the node, where nothing ended them.
 
-**Fix.** Once a node has been left behind for as long as it would hold a write, 20 s, it ends them. An observer gets `Unavailable`. A `Lock` or a `Campaign` has an unknown outcome, and finds its place if it is made again elsewhere.
+**Fix.** Once a node has been left behind for as long as it would hold a write, 20 s, it ends each `Observe` with `Unavailable`.
+
+**Tried, and undone.** It ended `Lock` and `Campaign` too. An independent test (paths-2) showed that it cannot then delete the waiter's key, which blocked the lock long after the cut had healed. So that half is open. To go on trying the deletion is left to try.
 
 **Turned down.** To end them with the watches, after 300 ms. Stock clients resume a watch and not these calls, so every short cut would become an error.
 
-**Cost.** A stock client whose cut would have healed after more than 20 s now gets an error.
+**Cost.** An observer whose cut would have healed after more than 20 s now gets an error.
 
-**Test.** `TestANodeThatIsLeftBehindSendsAwayObserversAndCandidates` in internal/server/etcdapi failed before.
+**Tests.** `TestANodeThatIsLeftBehindSendsAwayObserversAndLeavesNoPlaceWithoutItsWaiter` in internal/server/etcdapi. `TestANodeThatIsLeftBehindSendsAwayItsCandidates` is marked.

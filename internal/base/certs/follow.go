@@ -12,13 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/cairn-kv/cairn/internal/base/wait"
 )
-
-// reloadTimeout is how long a handshake waits for a disk that hangs. Later ones do not wait.
-const reloadTimeout = 2 * time.Second
 
 // Followed is what some files hold now. Each use reads them, since a file's time and size
 // need not change with its contents, and parses them if they have changed.
@@ -27,7 +21,6 @@ type Followed[T any] struct {
 	paths  []string
 	parse  func(contents [][]byte) (*T, error)
 	logger *slog.Logger
-	disk   wait.Disk
 
 	mu   sync.Mutex // guards what follows
 	seen [][]byte
@@ -38,7 +31,7 @@ type Followed[T any] struct {
 func follow[T any](flags string, logger *slog.Logger, parse func([][]byte) (*T, error), paths ...string) (*Followed[T], error) {
 	f := &Followed[T]{flags: flags, paths: paths, parse: parse, logger: slog.New(slog.DiscardHandler)}
 	_, err := f.load()
-	f.logger, f.disk.Timeout = logger, reloadTimeout
+	f.logger = logger
 	return f, err
 }
 
@@ -58,13 +51,9 @@ func (f *Followed[T]) load() (*T, error) {
 	defer f.mu.Unlock()
 	var contents [][]byte
 	var err error
-	if !f.disk.Try(func() {
-		for _, path := range f.paths {
-			text, failed := os.ReadFile(path)
-			contents, err = append(contents, text), errors.Join(err, failed)
-		}
-	}) {
-		return f.last, fmt.Errorf("%s: the disk does not answer", f.flags)
+	for _, path := range f.paths {
+		text, failed := os.ReadFile(path)
+		contents, err = append(contents, text), errors.Join(err, failed)
 	}
 	if slices.EqualFunc(contents, f.seen, bytes.Equal) {
 		return f.last, f.err

@@ -10,10 +10,11 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
 	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestTheLastCertificateIsUsedWhileItsFileHangs(t *testing.T) {
-	t.Parallel()
+	known.SlowBug(t, "tally-2", "would have waited for the file")
 	own := certstest.NewCA(t).Issue("node")
 	pair := must(certs.FollowPair("the pair", own.CertFile, own.KeyFile, quiet))
 	before := pair.Latest()

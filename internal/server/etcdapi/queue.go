@@ -300,8 +300,6 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
-	q.queueWaits.Store(&cancel, nil)
-	defer q.queueWaits.Delete(&cancel)
 	if q.history.Current().Policy().Enabled() {
 		go q.keepUsingToken(ctx) // ends just after this call
 	}
@@ -347,14 +345,14 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 	return err
 }
 
-// endStrandedWaits sends away the calls that wait at a node which is left behind, since a waiter whose turn has come holds up all
-// after it. Unlike watches, clients do not make these calls again by themselves, so they are kept for as long as a write would be.
-func (s *Server) endStrandedWaits() {
+// endStrandedObservers sends them away from a node which is left behind. Clients do not resume them as they do watches, so
+// they are kept for as long as a write would be. A waiter stays, since this node could not delete its key.
+func (s *Server) endStrandedObservers() {
 	for behind := time.Duration(0); wait.Sleep(s.running, patrolInterval) == nil; {
 		if !s.backend.Cluster().LeftBehind {
 			behind = 0
 		} else if behind += patrolInterval; behind >= s.options.WriteTimeout { // a pause of this process does not count
-			for end := range s.queueWaits.Range {
+			for end := range s.observers.Range {
 				(*end.(*context.CancelCauseFunc))(errLeftBehind)
 			}
 		}

@@ -95,10 +95,10 @@ type Server struct {
 	// stalled is closed, and replaced, each time that checkBackend finds the node stuck.
 	stalled atomic.Pointer[chan struct{}]
 
-	guards     sync.Map // the set of each watch stream's *guard
-	queueWaits sync.Map // the set of a *context.CancelCauseFunc for each call that waits on a lock or an election
-	passwords  sync.Map // by user, a digest of the password that last let them in
-	signIns    signInLocks
+	guards    sync.Map // the set of each watch stream's *guard
+	observers sync.Map // the set of a *context.CancelCauseFunc for each Observe
+	passwords sync.Map // by user, a digest of the password that last let them in
+	signIns   signInLocks
 
 	warnings     rate.Sometimes // keeps strangers from filling the log
 	door         quota.Door
@@ -166,7 +166,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 func (s *Server) Serve(l net.Listener) error {
 	go s.recheckWatches()
 	go s.endUnreadWatches()
-	go s.endStrandedWaits()
+	go s.endStrandedObservers()
 	go s.replicateTokens()
 	go s.useWatchersTokens()
 	go s.checkFreshness()

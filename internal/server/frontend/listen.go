@@ -96,7 +96,7 @@ func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 	case err != nil:
 		c.Close()
 	case http2:
-		defer limitSilence(socket)()
+		setUserTimeout(socket)
 		s.grpc.ServeConn(s.options.ConnContext(withConnection(s.running, c), c), &c.Socket, stream)
 		c.Close()
 	default:

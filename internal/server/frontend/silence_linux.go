@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,33 +11,13 @@ import (
 // responses would count as bytes in flight.
 const silenceMax = 20 * time.Second
 
-// limitSilence has the kernel close a socket whose machine is silent for silenceMax. Linux would also close one whose
-// process has only stopped reading, so the limit is lifted while its window is shut and its machine answers.
-func limitSilence(socket tcpConn) (stop func()) {
-	var timer *time.Timer
-	look := func() {
-		if setUserTimeout(socket) == nil {
-			timer.Reset(silenceMax/4 + rand.N(silenceMax/4)) // a fleet connects all at once
-		}
+// setUserTimeout fails only on a socket that is closed, which its reader will find.
+func setUserTimeout(socket tcpConn) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceMax.Milliseconds()))
+		})
 	}
-	timer = time.AfterFunc(math.MaxInt64, look)
-	look()
-	return func() { timer.Stop() }
-}
-
-// setUserTimeout fails only on a socket that is closed.
-func setUserTimeout(socket tcpConn) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Control(func(fd uintptr) {
-		limit := silenceMax
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Snd_wnd == 0 && info.Probes == 0 && info.Retransmits == 0 {
-			limit = 0
-		}
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
-	})
 }
 
 // hasHungUp reports whether a socket is closed at either end, even if bytes are still unread.

@@ -2,6 +2,6 @@
 
 package frontend
 
-func limitSilence(tcpConn) (stop func()) { return func() {} }
+func setUserTimeout(tcpConn) {}
 
 func hasHungUp(tcpConn) bool { return false }
