@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -10,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // These are the questions that nodes ask each other about their copies of the data. They pass by the
@@ -24,6 +26,13 @@ const (
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
 const catchUpTimeout = 500 * time.Millisecond
+
+const (
+	// vouchTimeout is how long a node may take to say that it stays. It is less than askTimeout.
+	vouchTimeout = 2500 * time.Millisecond
+	// vouchReadTimeout is the part of that in which it reads its values.
+	vouchReadTimeout = time.Second
+)
 
 // calls is the member as it asks and answers those questions. It implements history.Peers.
 type calls member
@@ -98,12 +107,25 @@ const (
 )
 
 // bestHolding returns the most that any other node holds of the state at a position.
+// All are asked at once, so that one with a slow disk does not use up the time.
 func (c *calls) bestHolding(ctx context.Context, at entry.Position) (best holding) {
-	for _, name := range c.Names() {
-		if answer, err := c.transport.Call(ctx, name, entry.AppendPosition([]byte{askStays}, at)); err == nil && len(answer) == 1 {
-			best = max(best, holding(answer[0]))
-		}
-		if best == holdsAll {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	names := c.Names()
+	answers := make(chan holding, len(names))
+	for _, name := range names {
+		asking.Go(func() {
+			held := holdsNothing
+			if answer, err := c.transport.Call(ctx, name, entry.AppendPosition([]byte{askStays}, at)); err == nil && len(answer) == 1 {
+				held = holding(answer[0])
+			}
+			answers <- held
+		})
+	}
+	for range names {
+		if best = max(best, <-answers); best == holdsAll {
 			break
 		}
 	}
@@ -113,14 +135,15 @@ func (c *calls) bestHolding(ctx context.Context, at entry.Position) (best holdin
 // ownHolding looks at stopping last. A node sets that before it asks, so of several that stop
 // together, at least one is told by all the others that they hold nothing.
 func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
 	for c.history.Current() == nil || c.history.Current().Position().Compare(at) < 0 {
-		if c.stopping.Load() || wait.Sleep(ctx, tickInterval) != nil {
+		if c.stopping.Load() || time.Since(asked) > catchUpTimeout || wait.Sleep(ctx, tickInterval) != nil {
 			return holdsNothing
 		}
 	}
-	hasValues := !c.stopping.Load() && c.history.HasEveryValue()
+	hasValues := !c.stopping.Load() && c.vouchesForValues(ctx, asked.Add(vouchReadTimeout))
 	switch {
 	case c.stopping.Load() || (*member)(c).Status().Restoring:
 		return holdsNothing
@@ -128,6 +151,17 @@ func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
 		return holdsAll
 	}
 	return holdsKeys
+}
+
+// vouchesForValues reports whether another node may leave the values to this one.
+func (c *calls) vouchesForValues(ctx context.Context, readUntil time.Time) bool {
+	// What a failed disk still gives may be only in the kernel's memory.
+	if (*member)(c).Status().DiskFailed {
+		return false
+	}
+	has, readAll := c.history.HasEveryValue(ctx, readUntil)
+	// A value that has not been read will do as a second copy, and not as the only one.
+	return has && (readAll || !archive.IsDamage(c.archive.CheckNow(ctx, 0)))
 }
 
 // answer returns nothing for a question that it cannot read.

@@ -20,10 +20,10 @@ import (
 
 // The keys are in the bucket and in the nodes' memory, and on no disk. So before a node stops it makes
 // sure that it does not have the last copy. As a rule another node says that it stays and has everything,
-// which takes milliseconds. If none does, it checks the bucket, and goes on working while that is repaired.
+// once it has read its values. If none does, it checks the bucket, and goes on working while that is repaired.
 
 const (
-	// askTimeout is how long the other nodes have to say that they stay. Each walks its keys first.
+	// askTimeout is how long the other nodes have to say that they stay. Each reads its values first.
 	askTimeout = 3 * time.Second
 	// repairTimeout is how long a stopping node checks the bucket and waits for a repair. With drainTimeout
 	// and leaveTimeout it fits in the 40 s that the recipes in deploy/ allow.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -22,6 +23,8 @@ const (
 	peerBatchBytes = 2 << 20
 	// peerCallsMax bounds the questions in flight, for all callers together.
 	peerCallsMax = 4
+	// proofBatchMax is how many values HasEveryValue reads between two looks at the time.
+	proofBatchMax = 64
 )
 
 // SetPeers must be called before Run, if at all.
@@ -44,15 +47,34 @@ func (h *History) LocalValues(ctx context.Context, kvs []*entry.KeyValue) [][]by
 	return values
 }
 
-// HasEveryValue reports whether this node has all the live values itself. It walks the keys, and does no I/O.
-func (h *History) HasEveryValue() bool {
-	has := true
+// HasEveryValue reports whether this node has all the live values itself. It reads them, since a disk can rot, fail
+// or hang. Once readUntil has passed it goes by the cache's index, and reports that it has not read them all.
+func (h *History) HasEveryValue(ctx context.Context, readUntil time.Time) (has, readAll bool) {
+	has, readAll = true, true
+	var batch []*entry.KeyValue
+	var bytes int
+	var late bool
+	read := func() {
+		for _, i := range h.loadLocal(ctx, batch, nil) {
+			has = has && !h.Current().Get(batch[i].Key).Equal(batch[i])
+		}
+		batch, bytes, late = batch[:0], 0, !time.Now().Before(readUntil)
+	}
 	eachLarge(h.Current(), func(_ int, kv *entry.KeyValue) {
-		if has && h.lacks(h.Current(), kv) {
-			_, has = h.Find(kv.ValueID())
+		switch {
+		case !has:
+		case late:
+			if readAll = false; h.lacks(h.Current(), kv) {
+				_, has = h.Find(kv.ValueID())
+			}
+		default:
+			if batch, bytes = append(batch, kv), bytes+kv.Value.Len(); len(batch) == proofBatchMax || bytes >= peerBatchBytes {
+				read()
+			}
 		}
 	})
-	return has
+	read()
+	return has, readAll
 }
 
 // askPeersFirst returns kvs, with nil for each whose value a peer has given. It asks only after AvoidBucket.

@@ -1,18 +1,23 @@
 package history_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // fakePeers each answer with what a function makes of the right value.
@@ -50,6 +55,15 @@ func (p *fakePeers) emptyNode() *historytest.Node {
 	return n
 }
 
+func hasEveryValue(t *testing.T, n *historytest.Node) bool {
+	has, readAll := n.History.HasEveryValue(t.Context(), time.Now().Add(time.Hour))
+	hurried, readAllInNoTime := n.History.HasEveryValue(t.Context(), time.Now())
+	if hurried != has || has && (!readAll || readAllInNoTime) {
+		t.Errorf("with time it says %v, %v, and without it %v, %v", has, readAll, hurried, readAllInNoTime)
+	}
+	return has
+}
+
 func garble(_ *entry.KeyValue, value []byte) []byte { return make([]byte, len(value)) }
 
 func revisionsOfParity(parity int64) func(*entry.KeyValue, []byte) []byte {
@@ -65,7 +79,7 @@ func TestANodeFillsFromPeersThatHaveTheLostValuesBetweenThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := fakePeers{t: t, byName: map[string]func(*entry.KeyValue, []byte) []byte{"a": nil, "b": garble, "c": revisionsOfParity(0), "d": revisionsOfParity(1)}}
 		n := p.emptyNode()
-		if wantLacking(t, n, "once it has asked", false); !n.History.HasEveryValue() {
+		if wantLacking(t, n, "once it has asked", false); !hasEveryValue(t, n) {
 			t.Error("it does not say that it has them")
 		}
 		mustRead(t, n, n.Revision(), everything, 1<<20)
@@ -76,12 +90,38 @@ func TestAPeersWrongBytesAreNeverTakenForAValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := fakePeers{t: t, byName: map[string]func(*entry.KeyValue, []byte) []byte{"a": garble}}
 		n := p.emptyNode()
-		if wantLacking(t, n, "once it has asked", true); n.History.HasEveryValue() {
+		if wantLacking(t, n, "once it has asked", true); hasEveryValue(t, n) {
 			t.Error("it says that it has them")
 		}
 		err := n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0000"))})
 		if !errors.As(err, new(*archive.DamageError)) {
 			t.Error("a load gives", err)
+		}
+	})
+}
+
+func TestANodeDoesNotVouchForARottenValue(t *testing.T) { vouchWithRot(t, time.Hour) }
+
+func TestANodeDoesNotVouchForARottenValueThatItHadNoTimeToRead(t *testing.T) {
+	known.Bug(t, "tally-7", "it says that it has them")
+	vouchWithRot(t, 0)
+}
+
+func vouchWithRot(t *testing.T, readFor time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: dir}})
+		fillLarge(n, 100, 1000)
+		value := n.History.LocalValues(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0080"))})[0]
+		files, _ := filepath.Glob(filepath.Join(dir, "*"))
+		for _, path := range files {
+			data, err := os.ReadFile(path)
+			if err := errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(data, value, make([]byte, len(value))), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if has, _ := n.History.HasEveryValue(t.Context(), time.Now().Add(readFor)); has {
+			t.Error("it says that it has them")
 		}
 	})
 }
