@@ -9,4 +9,7 @@ With the real client and tokens of 3 s, a watch that was asked for after 12 s ha
 
 **Cost.** Such a token lasts for as long as its stream.
 
-**Test.** `TestNpmsStreamTakesANewWatchLongAfterItsTokenWasLastSent` in internal/server/proxy failed before. It replaces one that moved the clock by ten TTLs in one step. A node whose clock jumps so far would still show the bug.
+**Test.** `TestNpmsStreamTakesANewWatchLongAfterItsTokenWasLastSent` in internal/server/proxy failed before.
+
+**Still open.** A node counts that use every half TTL, so a clock that jumps past the token's end still shows the bug.
+`TestNpmsRunningWatchesOutliveARefusalForAnExpiredToken` in internal/server/proxy moves it by ten TTLs in one step, and is marked as expected to fail.

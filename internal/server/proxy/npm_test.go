@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const npmAgent, pythonAgent = "grpc-node-js/1.14.0", "grpc-python/1.51.1"
@@ -44,6 +45,18 @@ func TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose(t *testing.T) {
 		if r, err := askFor(running); !r.GetCanceled() {
 			t.Errorf("one with a watch got %v, %v", r, err)
 		}
+	}
+}
+
+// The node's clock jumps past the token's end. That client never signs in again for a stream, so it could not resume them.
+func TestNpmsRunningWatchesOutliveARefusalForAnExpiredToken(t *testing.T) {
+	known.Bug(t, "F94", "the stream ended")
+	running, _ := afterTheTokenHasExpired(t, npmAgent, false)
+	_, err := askFor(running)
+	must(t, err)
+	_ = running.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	if _, err := running.Recv(); err != nil {
+		t.Errorf("the stream ended: %v", err)
 	}
 }
 
