@@ -17,3 +17,4 @@ What is left to try is to pass over a connection for as long as it has a respons
 
 **Tests.** `TestAStreamWaitsForMemoryBehindOnlyOneOfAnotherConnections` in internal/server/proxy: before the fix its stream waited behind 308 to 907 of 1,000, and now behind two.
 `TestCallersThatNeverReadKeepNoLargeResponseWaitingAtAProxy` in `test/e2e` now has the 100 connections, and is still marked: run it with `-known`.
+`TestOneConnectionThatNeverReadsKeepsNoLargeResponseWaitingAtAProxy` beside it keeps the first case, and must pass. It is slow, so it too needs `-known`.

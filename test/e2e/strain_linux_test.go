@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os/exec"
@@ -109,6 +110,17 @@ func TestOneUserCannotFillTheQuotaForAnother(t *testing.T) {
 
 func TestCallersThatNeverReadKeepNoLargeResponseWaitingAtAProxy(t *testing.T) {
 	known.SlowBug(t, "N20", "the other caller got no answer")
+	readBesideUnreadStreams(t, 100, 50)
+}
+
+func TestOneConnectionThatNeverReadsKeepsNoLargeResponseWaitingAtAProxy(t *testing.T) {
+	if flag.Lookup("known").Value.String() != "true" {
+		t.Skip("this is the part of N20 that is fixed, and it is slow: -known runs it")
+	}
+	readBesideUnreadStreams(t, 1, 5000)
+}
+
+func readBesideUnreadStreams(t *testing.T, connections, streamsEach int) {
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
 	ctx := clustertest.Context(t)
 	proxy, err := c.AddClientProxy(ctx, c.Endpoints(), "--max-inflight-bytes", "8MiB")
@@ -119,9 +131,9 @@ func TestCallersThatNeverReadKeepNoLargeResponseWaitingAtAProxy(t *testing.T) {
 	_, err = other.Put(ctx, &pb.PutRequest{Key: []byte("larger"), Value: []byte(randomText(1 << 20))})
 	must(t, err)
 	get := &pb.RangeRequest{Key: []byte("large"), RangeEnd: []byte("m")}
-	for range 100 {
+	for range connections {
 		deaf := pb.NewKVClient(dialPlain(t, proxy.ClientAddress, grpc.WithStaticStreamWindowSize(64<<10)))
-		for range 50 {
+		for range streamsEach {
 			_, err := deaf.RangeStream(ctx, get)
 			must(t, err)
 		}
