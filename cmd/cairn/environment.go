@@ -28,7 +28,7 @@ func variableOf(f *pflag.Flag) string {
 
 // plainName undoes what a name gets from being spelt as a flag, or from a shell's line in a file that no shell reads.
 func plainName(variable string) string {
-	return strings.ReplaceAll(strings.Trim(strings.TrimPrefix(strings.ToUpper(variable), "EXPORT "), ` "'`), "-", "_")
+	return strings.ReplaceAll(strings.Trim(strings.TrimPrefix(strings.ToUpper(strings.TrimSpace(variable)), "EXPORT "), ` "'`), "-", "_")
 }
 
 // checkEnvironment refuses a variable that is nearly that of one of cmd's flags. One that is

@@ -20,6 +20,7 @@ func TestAMistypedVariableIsRefusedAndOthersAreNot(t *testing.T) {
 		"\ufeffAWS_PROFILE":               "is not AWS_PROFILE",
 		"CAIRN-ENCRYPTION-KEY-FILE":       "mean CAIRN_ENCRYPTION_KEY_FILE",
 		"export CAIRN_TRUSTED_CA_FILE":    "mean CAIRN_TRUSTED_CA_FILE",
+		"  export CAIRN_TRUSTED_CA_FILE":  "mean CAIRN_TRUSTED_CA_FILE",
 		`"CAIRN_TRUSTED_CA_FILE`:          "mean CAIRN_TRUSTED_CA_FILE",
 		"cairn-release":                   "",
 		"\ufeffEDITOR":                    "",

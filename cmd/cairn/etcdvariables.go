@@ -43,7 +43,7 @@ func checkEtcdVariables(cmd *cobra.Command) error {
 	var refusals []error
 	for _, setting := range os.Environ() {
 		variable, value, _ := strings.Cut(setting, "=")
-		name, isEtcds := strings.CutPrefix(variable, "ETCD_")
+		name, isEtcds := strings.CutPrefix(plainName(variable), "ETCD_")
 		if !isEtcds || value == "" || notForFlags.MatchString(variable) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 func TestEtcdsSecurityVariablesAreRefusedWithTheRightSpelling(t *testing.T) {
 	for line, hint := range map[string]string{
 		"serve ETCD_CLIENT_CERT_AUTH=true":                     "CAIRN_CLIENT_CERT_AUTH",
+		"serve ETCD-CLIENT-CERT-AUTH=true":                     "CAIRN_CLIENT_CERT_AUTH",
 		"serve ETCD_PEER_CLIENT_CERT_AUTH=1":                   "CAIRN_PEER_TRUSTED_CA_FILE",
 		"proxy ETCD_TRUSTED_CA_FILE=a":                         "CAIRN_TRUSTED_CA_FILE",
 		"serve ETCD_CLIENT_CRL_FILE=a":                         "--client-crl-file",
