@@ -1,0 +1,14 @@
+# paths-1: a paused client keeps its account's room for responses
+
+**Still open** where the client's HTTP/2 window fills before its socket does. [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) has the case of a full socket.
+
+**Found** by an independent test of the fixes, with real processes. A node of 1 GiB had 100 keys of 100 KB. A stock Go client had 30 lists under way when it, or its proxy, got SIGSTOP.
+Each list of another process at that address then waited 20 s, and failed with `ResourceExhausted`, for all the 150 s that were tried. A read of one key worked, and so did a list from another address. After SIGKILL instead, a list took 0.3 s.
+Before the change for clients-E6, two runs of three with default windows stayed stalled. None of three did so on 13136ef0. Nothing is lost, and no answer is wrong.
+
+**Cause.** A unary response counts against its account until it has been written. Only `TCP_USER_TIMEOUT` takes back the room of one that is not read, and that never fires while the socket has space.
+With users, the code has the same happen to that user's clients on any machine.
+
+**Left to try.** No fix has been tried. While an account's line stands still, a node could abort its calls that are stalled, as `endUnreadWatches` does for watches.
+
+**Test.** `TestAPausedClientWhoseWindowIsFullGetsNoListAtItsAddressRefused` in test/e2e is marked as expected to fail, and needs `-known`.
