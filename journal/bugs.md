@@ -303,7 +303,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [callers-5](bug-callers-5-time-to-live-says-0.md) `LeaseTimeToLive` said 0 of a live lease
 - [clients-E3](bug-clients-E3-watches-end-at-a-full-node.md) A node died, and watches behind a proxy ended though another node had room
 - [clients-E5](bug-clients-E5-json-callers-do-not-spread.md) A proxy put all its JSON callers on one node, and never moved a JSON watch
-- [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) A watcher on HTTP/2 that stops reading for 45 s is cut off
+- [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) A watcher on HTTP/2 that stops reading for 45 s is cut off (open)
 - [clients-E7](bug-clients-E7-a-fragmented-watch-hangs.md) Through a proxy, a watch in fragments got no event and no error
 - [clients-E9](bug-clients-E9-a-long-campaign-with-an-id.md) A `Campaign` with a request id failed at a failover, if it had waited for eleven minutes
 - [core-2](bug-core-2-a-restore-ends-a-watch.md) After a new password, a node's catch-up ended that user's watches
@@ -440,16 +440,16 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [chores-3, chores-4](bug-chores-3-adopting-again-missed-a-second-branch.md) After a move, one check passed and another failed, both wrongly
 - [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy
 - [chores-6, chores-7](bug-chores-7-a-copied-closing-ended-the-nodes.md) The original's closed head was copied to the new home, and ended its nodes
-- [chores-8](bug-chores-8-three-small-ones.md) Three small faults of the commands (one is open)
+- [chores-8](bug-chores-8-three-small-ones.md) Three small faults of the commands
 - [doors-1](bug-doors-1-paid-ahead-for-ever.md) Watches behind a proxy fell silent without end
 - [doors-2](bug-doors-2-an-observer-of-an-empty-election.md) An observer of an empty election missed winners in a failover
-- [doors-3](bug-doors-3-json-watchers-deadlock.md) One large revision stalls a node's JSON watchers, and most are cut off (open)
+- [doors-3](bug-doors-3-json-watchers-deadlock.md) One large revision stalled a node's JSON watchers, and most were cut off
 - [doors-4](bug-doors-4-a-backup-on-a-disk-that-was-away.md) After its disk was away, a backup reported what it could not restore
 - [doors-5](bug-doors-5-a-token-ends-amid-a-resume.md) A password that was set while etcd's Go client resumed its watches ended some for good
 - [doors-6](bug-doors-6-one-error-misled-the-check.md) One passing error gave `cairn check` a false verdict
 - [F93, the rest](bug-known-F93-the-bucket-has-dropped-the-stretch.md) A quiet watch that lags ends as compacted once the bucket has dropped that stretch (open)
 - [lag-1](bug-lag-1-a-dropped-voter-stays-ready.md) A node behind a slow link stays ready after it has lost its vote (open)
-- [tally-2](bug-tally-2-a-hung-disk-stopped-handshakes.md) A hung disk stopped TLS handshakes
+- [tally-2](bug-tally-2-a-hung-disk-stopped-handshakes.md) A hung disk stops TLS handshakes (open)
 - [tally-3](bug-tally-3-a-bad-backlog-file-stalled-watches.md) One bad file in the leader's backlog left watches silent
 - [tally-4, tally-5](bug-tally-4-a-stalled-follower-kept-its-watchers.md) A follower that stood still kept its watchers in silence
 - [waits-1](bug-waits-1-observers-and-candidates-at-a-cut-off-node.md) A node that was cut off kept its observers and candidates waiting
@@ -458,3 +458,11 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [waits-4](bug-waits-4-an-error-says-applied-and-refused.md) One error said both that a write was applied and that it was refused
 - [waits-5](bug-waits-5-a-watch-in-no-account.md) A stream's first watch passed over the error of finding its account
 - [weakened-a20](bug-weakened-a20-a-repeat-after-a-compaction.md) A repeat of a transaction whose reads had been compacted got no response (open in part)
+- [doors-7](bug-doors-7-readers-left-a-new-node.md) Clients that read serializably did not spread onto a new node
+- [keeps-1](bug-keeps-1-a-chunk-under-the-mount-point.md) A head names a chunk that was put under the mount point
+- [paths-1](bug-paths-1-a-paused-reader-keeps-its-accounts-room.md) A paused client keeps its account's room for responses
+- [paths-3](bug-paths-3-an-empty-elections-observer-needs-the-bucket.md) An observer of an empty election that moves in an outage hears of no winner until the bucket is back
+- [tally-6](bug-tally-6-a-leaders-failed-disk-in-an-outage.md) In an outage, a leader whose disk fails stops all writes (open)
+- [tally-7](bug-tally-7-a-peer-vouched-for-unread-values.md) The last node that could read a value exited with 0
+- [tally-8](bug-tally-8-a-long-lease-ended-a-short-one.md) While nothing could commit, a long lease ends a short one of its stream (open)
+- [votes-4](bug-votes-4-followers-are-ready-at-a-handover.md) Followers are ready for a moment at a handover while a backlog drains
