@@ -466,3 +466,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [tally-7](bug-tally-7-a-peer-vouched-for-unread-values.md) The last node that could read a value exited with 0
 - [tally-8](bug-tally-8-a-long-lease-ended-a-short-one.md) While nothing could commit, a long lease ends a short one of its stream (open)
 - [votes-4](bug-votes-4-followers-are-ready-at-a-handover.md) Followers are ready for a moment at a handover while a backlog drains
+- [wears-2](bug-wears-2-a-watch-ends-though-others-have-its-events.md) A watch ends as damaged, though two other nodes have its events
+- [wears-4](bug-wears-4-unread-json-watchers.md) JSON watchers that do not read get others' JSON watches ended (open)
