@@ -42,7 +42,7 @@ func CheckOpen(ctx context.Context, a *archive.Archive, h *head.Head) error {
 		return nil
 	}
 	s, err := getIdentity(ctx, a, h.Cluster)
-	if err == nil && s.ID != 0 && (!isAt(a, s.Location) || !s.knows(a) && errors.Is(s.checkAnchor(ctx, a), ErrCopy)) {
+	if err == nil && s.ID != 0 && (s.Location != location(a) || !s.knows(a) && errors.Is(s.checkAnchor(ctx, a), ErrCopy)) {
 		return nil
 	}
 	return fmt.Errorf("%w to %s", ErrMoved, h.Moved.To)

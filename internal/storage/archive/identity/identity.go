@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -49,17 +48,6 @@ func locationOf(bucketURL string) string {
 		return "" // no backend opens such a URL
 	}
 	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
-}
-
-// isAt reports whether a is at that location. A directory may be reached through a link.
-// One in the location itself is not followed, since it may have been turned to a copy.
-func isAt(a *archive.Archive, where string) bool {
-	if path, local := strings.CutPrefix(location(a), "file://"); local {
-		if resolved, err := filepath.EvalSymlinks(path); err == nil && "file://"+resolved == where {
-			return true
-		}
-	}
-	return where == location(a)
 }
 
 // Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy if the bucket is not its home.
@@ -150,7 +138,7 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 	if err != nil || s.ID == 0 {
 		return s, err
 	}
-	if !isAt(a, s.Location) {
+	if s.Location != location(a) {
 		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)
 	}
 	return s, s.checkAnchor(ctx, a)

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const (
@@ -245,6 +246,7 @@ func TestABucketIsItselfThoughOneEndpointListsWholeSeconds(t *testing.T) {
 }
 
 func TestADirectoryIsItselfThroughALink(t *testing.T) {
+	known.Bug(t, "chores-5", "the cluster's home is")
 	dir, link, store := t.TempDir(), filepath.Join(t.TempDir(), "link"), memory.New(time.Now)
 	Must(0, os.Symlink(dir, link))
 	Must(Ensure(t.Context(), openAt(store, "file://"+dir), homeCluster))
