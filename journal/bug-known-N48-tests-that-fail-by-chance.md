@@ -25,5 +25,6 @@ A second reader found each change of a test as strict for what it checks, and no
 |---|---|
 | `TestAThrottledBucketDelaysATakeoverByUnderASecond` | One or two seeds in a hundred pass the second, since [N13's fix](bug-known-N13-a-rollback-with-the-records.md) added a listing. |
 | `TestOutageSeeds` | About one in a thousand, by [outage-2](bug-outage-2-catching-up-one-chunk-at-a-time.md) or a slow restore of tiny chunks. |
-| `TestABidderThatHasFollowedAnotherWinner…` | Seed 258, on a halt that is right. |
+| `TestNodesWithoutALeaderBackOffFromABucketThatRefusesReads` | Seed 27. Not traced. |
+| `TestABidderThatHasFollowedAnotherWinner…` | Seed 258, on a halt that is right. Its kill has since been moved earlier, to catch its planted mistake again. A second reader found it as strict on lost writes, but it no longer has the winner answer a read. |
 | `TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt`, `TestALeaderThatLosesItsQuorumConfirmsWritesThoughEachRequestTakesAThirdOfALease`, `TestANodeThatRestartsInAnOutageServesWithoutTheBucket` | A few in a hundred. Not traced. |

@@ -17,3 +17,5 @@ If the second is too short, the peer goes by its index for the rest, and vouches
 `TestANodeDoesNotVouchForARottenValueThatItHadNoTimeToRead` in internal/storage/history is marked. A peer that runs 13136ef0 still reads nothing.
 
 **Test.** `TestNoNodeLeavesOnTheWordOfOneThatCannotReadAValue` in test/faults. The failed disk was checked only with a script.
+
+**ends-3.** An independent test found a second gap, which no test shows. A peer vouches for a value that is still in its memory, though its disk's copy has rotted. To read the cache first is left to try.

@@ -438,7 +438,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [chores-1](bug-chores-1-ondelete-over-an-earlier-install.md) Kubernetes refused `OnDelete` over an earlier install
 - [chores-2](bug-chores-2-an-override-that-stuck.md) `upgradeWhileNotReady` held for every later upgrade
 - [chores-3, chores-4](bug-chores-3-adopting-again-missed-a-second-branch.md) After a move, one check passed and another failed, both wrongly
-- [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy
+- [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy (open)
 - [chores-6, chores-7](bug-chores-7-a-copied-closing-ended-the-nodes.md) The original's closed head was copied to the new home, and ended its nodes
 - [chores-8](bug-chores-8-three-small-ones.md) Three small faults of the commands
 - [doors-1](bug-doors-1-paid-ahead-for-ever.md) Watches behind a proxy fell silent without end
@@ -468,3 +468,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [votes-4](bug-votes-4-followers-are-ready-at-a-handover.md) Followers are ready for a moment at a handover while a backlog drains
 - [wears-2](bug-wears-2-a-watch-ends-though-others-have-its-events.md) A watch ends as damaged, though two other nodes have its events
 - [wears-4](bug-wears-4-unread-json-watchers.md) JSON watchers that do not read get others' JSON watches ended (open)
+- [ends-2](bug-ends-2-one-rotten-value-drops-its-file.md) One rotten value in the cache costs the last copy of another (open)
