@@ -14,7 +14,7 @@ import (
 )
 
 // Build compiles the cairn command into the module's bin directory, once per
-// process, and returns its path. It has the race detector if the caller has.
+// process, and returns its path. It has the race detector if the caller has, or $CAIRN_TEST_RACE is set.
 func Build() (string, error) { return buildOnce() }
 
 // SourceDir returns the root of Cairn's module.
@@ -48,7 +48,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 
 	binary, race := filepath.Join(bin, "cairn"), "-race=false"
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	info, ok := debug.ReadBuildInfo()
+	if os.Getenv("CAIRN_TEST_RACE") != "" || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		binary, race = binary+"-race", "-race"
 	}
 	build := exec.Command("go", "build", race, "-o", binary, "./cmd/cairn")
