@@ -16,6 +16,7 @@
 | `TestCairnAnswersAsEtcdDoes`, once | etcd starts a watch before it notes `prev_kv`, and left that out of a replay's first event. | The test reads such a value from etcd, and compares Cairn's with it. It passes with every one taken out of etcd's events. |
 | `TestTheHeadOfARecoveryOfVotersIsRefused…`, once, at a load of 250 | A takeover came between its look at the leader and its pause, so it woke a follower. | It wakes the holder of the head that it puts back. |
 | `TestRoutesRideOutARandomMixOfFaults`, once | Its pauses, one after another, left a node without a leader for 3 s. Two calls whose own deadlines of under 205 ms then ended were told the cause, as the manual says. The test knew such an end only by the plain words. | That story alone knows both. In the others this refusal still fails the test. |
+| `TestWithoutTheBucketWritesStopWhenTheLeaseLapsesAndReadsGoOn`, once, alone under the race detector | The test's own process paused for 0.6 s just before the outage, as its record shows, and with it every link between the nodes. One follower sealed the epoch, which is K1. That the detector caused the pause is likely, and not proved. | CI gives the detector to the nodes, and to that process for one story only. A second reader found no limit, load or seed changed, and called it a mitigation. Races in package `client` are no longer looked for in the other stories. |
 
 A second reader found each change of a test as strict for what it checks, and noted that the mix of faults no longer fails by accident when a node lacks a leader for 3 s. The first could have passed with nothing left to keep, so it also checks that after the kills.
 
