@@ -45,7 +45,8 @@ type segment struct {
 	diskBytes atomic.Int64 // of both files
 	written   atomic.Int64 // bytes of records
 	sealed    atomic.Bool
-	damaged   atomic.Bool // a read has failed, so its other records are in doubt too
+	doubted   atomic.Bool  // it has lost a record since the last marking began
+	cutTo     atomic.Int64 // its size when it was last found too short
 }
 
 // read fills b with the record at p.
@@ -287,14 +288,20 @@ type losses struct {
 	numbered uint32 // the Cache's, at the last one
 }
 
-// dropLost drops the segments that isLost picks, and counts that against the disk.
-func (c *Cache) dropLost(isLost func(*segment) bool, why string) {
-	lost := slices.DeleteFunc(c.allSegments(), func(s *segment) bool { return !isLost(s) })
-	c.drop(lost, why)
+// doubt has the next marking read what is left of a segment that has lost a record. So the node fetches all
+// that is rotten in one pass over the bucket, and keeps what is sound, of which it may have the last copy.
+func (c *Cache) doubt(s *segment) {
+	s.doubted.Store(true)
+	c.due.Store(true)
+	c.countLoss(s)
+}
+
+// countLoss counts a loss in s against the disk.
+func (c *Cache) countLoss(s *segment) {
 	l := &c.losses
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !slices.ContainsFunc(lost, func(s *segment) bool { return s.number > l.numbered }) {
+	if s.number <= l.numbered {
 		return
 	}
 	if time.Since(l.at) > restInterval {
@@ -315,12 +322,21 @@ func (l *losses) backingOff() bool {
 	return l.count >= lossesMax && time.Since(l.at) <= restInterval
 }
 
-// check drops the segments that were deleted or cut short, and tries an unusable disk again.
+// check looks for segments that were deleted or cut short, and tries an unusable disk again.
 func (c *Cache) check() {
-	c.dropLost(func(s *segment) bool {
+	var gone []*segment
+	for _, s := range c.allSegments() {
 		written := s.written.Load() // before the size, which grows first
-		return fileBytes(s.path+recordsSuffix) < written && c.segment(s.number) != nil
-	}, "their files are gone or cut short")
+		switch size := fileBytes(s.path + recordsSuffix); {
+		case size >= written || c.segment(s.number) == nil:
+		case size <= 0:
+			gone = append(gone, s)
+			c.countLoss(s)
+		case s.cutTo.Swap(size) != size:
+			c.doubt(s)
+		}
+	}
+	c.drop(gone, "their files are gone or empty")
 
 	if !c.diskUnusable.Load() || c.losses.backingOff() || c.freeBytes() < putFreeBytesMin+segmentBytes {
 		return

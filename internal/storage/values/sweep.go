@@ -68,8 +68,9 @@ func (c *Cache) SpareBytes() (int64, error) {
 
 // A Marking tells the values that a state needs from garbage. It may be abandoned, and may overlap another.
 type Marking struct {
-	cache *Cache
-	mark  uint32
+	cache   *Cache
+	mark    uint32
+	doubted map[uint32]bool // the segments whose records Keep reads
 }
 
 // Mark begins a marking. The caller then takes its current state, and calls Keep for each of its large values.
@@ -78,11 +79,24 @@ func (c *Cache) Mark() *Marking {
 	c.due.Store(false)
 	c.putValues.Store(0)
 	c.putBytes.Store(0)
-	return &Marking{c, c.index.markings.Add(1)}
+	m := &Marking{c, c.index.markings.Add(1), map[uint32]bool{}}
+	for _, s := range c.allSegments() {
+		if s.doubted.Swap(false) {
+			m.doubted[s.number] = true
+		}
+	}
+	return m
 }
 
-// Keep protects a value from Sweep, and reports whether the cache holds it. It does no I/O.
-func (m *Marking) Keep(id entry.ValueID) (held bool) { return m.cache.keep(m.cache.keyOf(id)) }
+// Keep protects a value from Sweep, and reports whether the cache holds it.
+// It reads the value only if its segment has lost another, and the disk does not hang.
+func (m *Marking) Keep(id entry.ValueID) (held bool) {
+	c, k := m.cache, m.cache.keyOf(id)
+	if len(m.doubted) > 0 && m.doubted[c.index.mark(k).segment] {
+		c.disk.Try(func() { c.Get(id) })
+	}
+	return c.keep(k)
+}
 
 // Sweep forgets what was put before Mark and not kept, and reclaims the space.
 func (m *Marking) Sweep(ctx context.Context) {
@@ -182,14 +196,15 @@ func (r *rewriter) move(ctx context.Context, survivors []keyLocation) bool {
 			span.length = max(span.length, survivors[n].place.offset-span.offset+survivors[n].place.length)
 		}
 		r.buffer = slices.Grow(r.buffer[:0], int(span.length))[:span.length]
-		err := c.read(span, r.buffer, true)
-		if err == errWouldWait {
-			return false
-		}
+		spanErr := c.read(span, r.buffer, true)
 		for _, v := range survivors[:n] {
-			if err != nil {
+			record, err := r.buffer[v.place.offset-span.offset:][:v.place.length], spanErr
+			if err != nil { // one bad sector fails the whole span
+				err = c.read(v.place, record, true)
+			}
+			if err != nil && err != errWouldWait {
 				c.lose(v.key, v.place)
-			} else if !r.writer.add(v.key, v.place, r.buffer[v.place.offset-span.offset:][:v.place.length]) {
+			} else if err != nil || !r.writer.add(v.key, v.place, record) {
 				return false
 			}
 		}

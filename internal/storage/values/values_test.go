@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -215,7 +214,6 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			if hits(t, c, 0, count) == count {
 				t.Fatal("the damage cost nothing")
 			}
-			awaitDrops(t, c)
 			collect(c, 0, count, 1)
 			wantHits(t, c, 0, count, count)
 			await(t, "the values are on the disk", func() bool { return c.Stats().MemoryBytes == 0 })
@@ -224,7 +222,6 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			if tc.running {
 				// Rot in a list is found only now.
 				hits(t, c, 0, count)
-				awaitDrops(t, c)
 				collect(c, 0, count, 1)
 			}
 			wantHits(t, c, 0, count, count)
@@ -233,13 +230,6 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			}
 		})
 	}
-}
-
-func awaitDrops(t *testing.T, c *Cache) {
-	t.Helper()
-	await(t, "the damaged segments are dropped", func() bool {
-		return !slices.ContainsFunc(c.allSegments(), func(s *segment) bool { return s.damaged.Load() })
-	})
 }
 
 func TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile(t *testing.T) {
@@ -253,12 +243,15 @@ func TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile(t *testing.T) {
 			time.Sleep(2 * checkInterval)
 			eachFile(t, o.Dir, recordsSuffix, func(path string, b []byte) error { return os.WriteFile(path, make([]byte, len(b)), 0o600) })
 			hits(t, c, 0, 1)
-			c.Mark() // which comes too early to miss the rest of the segment
+			for m, n := c.Mark(), 0; n < count; n++ {
+				id, _ := sample(n)
+				m.Keep(id)
+			}
 			time.Sleep(2 * checkInterval)
 		}
 		for range lossesMax {
 			if rotAndRefill(); c.Stats().Values != 0 || !c.Due() {
-				t.Fatalf("one failed read left %+v, and a marking due: %v", c.Stats(), c.Due())
+				t.Fatalf("one failed read and a marking left %+v, and a marking due: %v", c.Stats(), c.Due())
 			}
 		}
 		rotAndRefill()
