@@ -1,14 +1,18 @@
-# keeps-1: a head names a chunk that was put under the mount point
+# keeps-1: a head named a chunk that was put under the mount point
 
-**Still open.** 13136ef0 does the same.
-
-**Found** by an independent test of the fixes, with real processes. A single node with `--replicas 1` used `file:///mnt/bucket`. The disk was away while the chunk of a 300 KB write was put, and back for the put of the head.
+**Found** by an independent test of the fixes, with real processes. 13136ef0 did the same. A single node with `--replicas 1` used `file:///mnt/bucket`. The disk was away while the chunk of a 300 KB write was put, and back for the put of the head.
 The write was confirmed. The node was killed before its next listing, which comes every 30 s, and would not serve again: the chunk was missing. It lay hidden under the mount point. Once it was copied back, all 16 keys returned.
 
 An exchange of two directories stood in for the mount, and was timed on purpose: the gap is a few syncs. That showed it in three runs of three. Fifteen blind absences of 15 ms did no harm, nor did one of 4 s. Nor did SIGTERM, or a kill 40 s later.
 
-**Cause.** `prepare` in bucket/file/write.go makes the bucket's directory again for any put, even in a process that has used the bucket. A node that is killed before it notices the damage saves nothing, which is N17.
+**Cause.** `prepare` in bucket/file/write.go made the bucket's directory again for any put, even in a process that had used the bucket. A node that is killed before it notices the damage saves nothing, which is N17.
 
-**Left to try.** No fix has been tried. The store could remember its directory's device and inode, and fail a put with `ErrNoBucket` if they differ. That must not refuse a disk that comes back as another device, or a directory that was put back from a copy.
+**Fix.** Only a process's first put makes the directory. Later ones fail with `ErrNoBucket` if it has gone, or if another with no objects has taken its place, as when the bucket is the mount point itself.
+That is checked again under the lock, just before the rename.
 
-**Test.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file is marked as expected to fail.
+**Weighed.** To refuse any other device or inode would refuse a disk that comes back as another device, and a directory that is put back from a copy.
+So an old copy of the bucket that was left under the mount point still takes puts: it looks just like the latter.
+
+**Cost.** Two calls of `stat` for each put. Nodes whose whole directory was deleted no longer make it again.
+
+**Test.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file, and `TestPutsGoOnInADirectoryThatWasPutBackFromACopyOrEmptied` for the honest cases.

@@ -6,24 +6,34 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // Renames stand in for umount and mount.
 func TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway(t *testing.T) {
-	known.Bug(t, "keeps-1", "the put was confirmed, but the disk lacks it")
-	dir, ctx := t.TempDir(), t.Context()
-	mount, away, hidden := dir+"/mnt", dir+"/away", dir+"/hidden"
-	must(0, os.Mkdir(mount, 0o700))
-	b := open(mount + "/bucket")
-	must(b.Put(ctx, "head", nil, bucket.Condition{}))
+	for _, below := range []string{"/bucket", ""} {
+		dir, ctx := t.TempDir(), t.Context()
+		mount, away, hidden := dir+"/mnt", dir+"/away", dir+"/hidden"
+		must(0, os.Mkdir(mount, 0o700))
+		b := open(mount + below)
+		must(b.Put(ctx, "head", nil, bucket.Condition{}))
 
-	must(0, errors.Join(os.Rename(mount, away), os.Mkdir(mount, 0o700)))
-	_, refusal := b.Put(ctx, "chunks/1", nil, bucket.Condition{})
-	must(0, errors.Join(os.Rename(mount, hidden), os.Rename(away, mount)))
+		must(0, errors.Join(os.Rename(mount, away), os.Mkdir(mount, 0o700)))
+		_, refusal := b.Put(ctx, "chunks/1", nil, bucket.Condition{})
+		must(0, errors.Join(os.Rename(mount, hidden), os.Rename(away, mount)))
 
-	if _, _, err := b.Get(ctx, "chunks/1"); refusal == nil && err != nil {
-		t.Errorf("the put was confirmed, but the disk lacks it: %v", err)
+		if left := must(os.ReadDir(hidden)); !errors.Is(refusal, bucket.ErrNoBucket) || len(left) > 0 {
+			t.Errorf("a put in mnt%s gave %v, and left %v under the mount point", below, refusal, left)
+		}
+		must(b.Put(ctx, "chunks/1", nil, bucket.Condition{}))
 	}
-	must(b.Put(ctx, "chunks/1", nil, bucket.Condition{}))
+}
+
+func TestPutsGoOnInADirectoryThatWasPutBackFromACopyOrEmptied(t *testing.T) {
+	root, ctx := t.TempDir()+"/bucket", t.Context()
+	b := open(root)
+	must(b.Put(ctx, "a", nil, bucket.Condition{}))
+	must(0, errors.Join(os.Rename(root, root+".old"), os.CopyFS(root, os.DirFS(root+".old"))))
+	must(b.Put(ctx, "a", nil, bucket.Condition{}))
+	must(0, b.Delete(ctx, "a"))
+	must(b.Put(ctx, "a", nil, bucket.Condition{}))
 }

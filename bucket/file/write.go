@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -48,6 +50,9 @@ func (s *store) put(ctx context.Context, name string, data []byte, cond bucket.C
 	tag, err := s.fill(draft, name, data)
 	if err = errors.Join(err, draft.Close()); err == nil {
 		err = s.change(ctx, name, cond, func(target string) error {
+			if err := s.checkRoot(); err != nil {
+				return err
+			}
 			if err := s.makeDir(filepath.Dir(target)); err != nil {
 				return err
 			}
@@ -163,8 +168,30 @@ func (s *store) lock(ctx context.Context, mode int) (unlock func(), err error) {
 	}
 }
 
-// prepare makes the directory, and once clears it of what dead processes have left.
+// checkRoot fails if the directory of the earlier puts has gone, or an empty one has taken its place. That is how an
+// unmounted disk looks, and what was put now would be hidden once it is back. Any directory with objects will do,
+// since the disk may come back as another device, or be put back from a copy.
+func (s *store) checkRoot() error {
+	now, err := os.Stat(s.root)
+	if used := s.used.Load(); err == nil && used != nil && !os.SameFile(*used, now) {
+		var files []fs.DirEntry
+		if files, err = os.ReadDir(s.root); err == nil && !slices.ContainsFunc(files, func(f fs.DirEntry) bool { return !isHidden(f.Name()) }) {
+			err = fs.ErrNotExist
+		}
+	}
+	if isMissing(err) {
+		return fmt.Errorf("%w: the directory that was at %s has gone, so its disk may not be mounted", bucket.ErrNoBucket, s.root)
+	} else if err == nil {
+		s.used.Store(&now)
+	}
+	return err
+}
+
+// prepare makes the directory for the first put, and once clears it of what dead processes have left.
 func (s *store) prepare() error {
+	if s.used.Load() != nil {
+		return s.checkRoot()
+	}
 	if err := s.makeDir(s.root); err != nil {
 		return s.absence(err)
 	}
