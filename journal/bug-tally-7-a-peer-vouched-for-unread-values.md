@@ -6,16 +6,18 @@
 
 **Cause.** A stopping node skips its check of the bucket if a peer says that it has every value. The peer asked only its cache's index.
 
-**Fix.** The peer reads and checks its values, for up to a second. If one cannot be read, or its log has failed, it vouches only for the keys. The stopping node then reads the bucket, and stays for the repair.
-If the second is too short, the peer goes by its index for the rest, and vouches only if a listing of the bucket shows no damage within 1.5 s more. All peers are asked at once, so that one hung disk does not use up the time.
+**Fix.** The peer reads every live value from its cache and checks it, for up to 2.5 s. If one cannot be read, or time runs out, or its log has failed, it vouches only for the keys.
+The stopping node then reads the bucket, and stays for the repair. All peers are asked at once, so that one hung disk does not use up the time.
 
-**Weighed.** To read everything at every stop, at the peer or in the bucket. A rolling restart of a large store would outlast the 40 s that supervisors allow, and end in kills.
+**A first fix fell short in two ways.** It read for a second, and for the rest it went by the index and a listing of the bucket. Neither shows rot.
+And it took a value from the recent records if it could, so nobody read either copy that would last. An independent test lost a value that way (ends-3), in four runs of five.
 
-**Cost.** A stop takes up to a second longer, or 2.5 s if the store is large and the bucket is slow or out. Each peer reads for that second.
+**Weighed.** A peer could read on for as long as it takes. But those are random reads on the disk of a voter's log, while the bucket is read in order, and by a node that has left.
+There is no cheaper proof: a run with a bad bit and one without look alike until that bit is read.
 
-**Left.** The loss can still happen in a store that the peer cannot read in a second. The value must have rotted in the part that the peer did not read, and the bucket's damage must be one that no quick listing shows.
-`TestANodeDoesNotVouchForARottenValueThatItHadNoTimeToRead` in internal/storage/history is marked. A peer that runs 13136ef0 still reads nothing.
+**Cost.** If no peer can read its values in 2.5 s, each stop takes as long as a download of the data. The node leaves the cluster after 10 s, so a supervisor that kills it at 40 s harms nothing, but gets no status of 0.
 
-**Test.** `TestNoNodeLeavesOnTheWordOfOneThatCannotReadAValue` in test/faults. The failed disk was checked only with a script.
+**Left.** A peer that runs 13136ef0 still reads nothing.
 
-**ends-3.** An independent test found a second gap, which no test shows. A peer vouches for a value that is still in its memory, though its disk's copy has rotted. To read the cache first is left to try.
+**Tests.** `TestNoNodeLeavesOnTheWordOfOneThatCannotReadAValue` in test/faults. `TestANodeDoesNotVouchForARottenValueThatItHadNoTimeToRead` and
+`TestANodeDoesNotVouchForARottenValueThatIsStillInItsMemory` in internal/storage/history. The failed disk was checked only with a script.

@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // These are the questions that nodes ask each other about their copies of the data. They pass by the
@@ -27,12 +26,8 @@ const (
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
 const catchUpTimeout = 500 * time.Millisecond
 
-const (
-	// vouchTimeout is how long a node may take to say that it stays. It is less than askTimeout.
-	vouchTimeout = 2500 * time.Millisecond
-	// vouchReadTimeout is the part of that in which it reads its values.
-	vouchReadTimeout = time.Second
-)
+// vouchTimeout is how long a node may read its values before it says that it stays. It is less than askTimeout.
+const vouchTimeout = 2500 * time.Millisecond
 
 // calls is the member as it asks and answers those questions. It implements history.Peers.
 type calls member
@@ -102,7 +97,7 @@ type holding byte
 
 const (
 	holdsNothing holding = iota // it is stopping too, is behind, or does not answer
-	holdsKeys                   // it relies on the bucket for some values
+	holdsKeys                   // it lacks some values, or had no time to read them
 	holdsAll
 )
 
@@ -143,7 +138,8 @@ func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
 			return holdsNothing
 		}
 	}
-	hasValues := !c.stopping.Load() && c.vouchesForValues(ctx, asked.Add(vouchReadTimeout))
+	// What a failed disk still gives may be only in the kernel's memory.
+	hasValues := !c.stopping.Load() && !(*member)(c).Status().DiskFailed && c.history.HasEveryValue(ctx)
 	switch {
 	case c.stopping.Load() || (*member)(c).Status().Restoring:
 		return holdsNothing
@@ -151,17 +147,6 @@ func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
 		return holdsAll
 	}
 	return holdsKeys
-}
-
-// vouchesForValues reports whether another node may leave the values to this one.
-func (c *calls) vouchesForValues(ctx context.Context, readUntil time.Time) bool {
-	// What a failed disk still gives may be only in the kernel's memory.
-	if (*member)(c).Status().DiskFailed {
-		return false
-	}
-	has, readAll := c.history.HasEveryValue(ctx, readUntil)
-	// A value that has not been read will do as a second copy, and not as the only one.
-	return has && (readAll || !archive.IsDamage(c.archive.CheckNow(ctx, 0)))
 }
 
 // answer returns nothing for a question that it cannot read.

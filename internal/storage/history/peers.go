@@ -3,8 +3,8 @@ package history
 import (
 	"context"
 	"slices"
-	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
@@ -23,8 +23,6 @@ const (
 	peerBatchBytes = 2 << 20
 	// peerCallsMax bounds the questions in flight, for all callers together.
 	peerCallsMax = 4
-	// proofBatchMax is how many values HasEveryValue reads between two looks at the time.
-	proofBatchMax = 64
 )
 
 // SetPeers must be called before Run, if at all.
@@ -47,34 +45,50 @@ func (h *History) LocalValues(ctx context.Context, kvs []*entry.KeyValue) [][]by
 	return values
 }
 
-// HasEveryValue reports whether this node has all the live values itself. It reads them, since a disk can rot, fail
-// or hang. Once readUntil has passed it goes by the cache's index, and reports that it has not read them all.
-func (h *History) HasEveryValue(ctx context.Context, readUntil time.Time) (has, readAll bool) {
-	has, readAll = true, true
-	var batch []*entry.KeyValue
+// HasEveryValue reports whether it has read all the live values from this node's cache before ctx ended. A disk
+// can rot, fail or hang, so the index proves nothing. Nor does a recent record, which will soon leave memory.
+func (h *History) HasEveryValue(ctx context.Context) bool {
+	has := true
+	var buffer []byte
+	var batch []*entry.KeyValue // of those that are not at hand
 	var bytes int
-	var late bool
-	read := func() {
-		for _, i := range h.loadLocal(ctx, batch, nil) {
-			has = has && !h.Current().Get(batch[i].Key).Equal(batch[i])
+	readBatch := func() {
+		h.loadFromDisk(ctx, batch, everyPlace(batch))
+		for _, kv := range batch {
+			has = has && !(kv.NeedsLoading() && h.Current().Get(kv.Key).Equal(kv))
 		}
-		batch, bytes, late = batch[:0], 0, !time.Now().Before(readUntil)
+		has, batch, bytes = has && ctx.Err() == nil, batch[:0], 0
+		yield.Yield()
 	}
 	eachLarge(h.Current(), func(_ int, kv *entry.KeyValue) {
-		switch {
-		case !has:
-		case late:
-			if readAll = false; h.lacks(h.Current(), kv) {
-				_, has = h.Find(kv.ValueID())
-			}
-		default:
-			if batch, bytes = append(batch, kv), bytes+kv.Value.Len(); len(batch) == proofBatchMax || bytes >= peerBatchBytes {
-				read()
-			}
+		if !has {
+			return
+		}
+		id := kv.ValueID()
+		if value, found := h.Find(id); found { // copyValues may not have come to it
+			h.cacheRecent(id, value)
+		} else {
+			h.copyLingering(id)
+		}
+		if value, found := h.options.Values.GetNoWait(id, buffer); found {
+			buffer = value
+		} else {
+			batch = append(batch, kv.Unloaded())
+		}
+		if bytes += kv.Value.Len(); bytes >= peerBatchBytes {
+			readBatch()
 		}
 	})
-	read()
-	return has, readAll
+	readBatch()
+	return has
+}
+
+func everyPlace(kvs []*entry.KeyValue) []int {
+	places := make([]int, len(kvs))
+	for i := range places {
+		places[i] = i
+	}
+	return places
 }
 
 // askPeersFirst returns kvs, with nil for each whose value a peer has given. It asks only after AvoidBucket.
@@ -82,11 +96,8 @@ func (h *History) askPeersFirst(ctx context.Context, peers Peers, kvs []*entry.K
 	if !h.avoidsBucket.Load() {
 		return kvs
 	}
-	rest, places := slices.Clone(kvs), make([]int, len(kvs))
-	for i := range places {
-		places[i] = i
-	}
-	h.askPeers(ctx, peers, kvs, places, func(i int, value []byte) {
+	rest := slices.Clone(kvs)
+	h.askPeers(ctx, peers, kvs, everyPlace(kvs), func(i int, value []byte) {
 		rest[i] = nil
 		yield(i, value)
 	})

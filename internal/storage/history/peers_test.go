@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // fakePeers each answer with what a function makes of the right value.
@@ -55,15 +54,6 @@ func (p *fakePeers) emptyNode() *historytest.Node {
 	return n
 }
 
-func hasEveryValue(t *testing.T, n *historytest.Node) bool {
-	has, readAll := n.History.HasEveryValue(t.Context(), time.Now().Add(time.Hour))
-	hurried, readAllInNoTime := n.History.HasEveryValue(t.Context(), time.Now())
-	if hurried != has || has && (!readAll || readAllInNoTime) {
-		t.Errorf("with time it says %v, %v, and without it %v, %v", has, readAll, hurried, readAllInNoTime)
-	}
-	return has
-}
-
 func garble(_ *entry.KeyValue, value []byte) []byte { return make([]byte, len(value)) }
 
 func revisionsOfParity(parity int64) func(*entry.KeyValue, []byte) []byte {
@@ -79,7 +69,7 @@ func TestANodeFillsFromPeersThatHaveTheLostValuesBetweenThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := fakePeers{t: t, byName: map[string]func(*entry.KeyValue, []byte) []byte{"a": nil, "b": garble, "c": revisionsOfParity(0), "d": revisionsOfParity(1)}}
 		n := p.emptyNode()
-		if wantLacking(t, n, "once it has asked", false); !hasEveryValue(t, n) {
+		if wantLacking(t, n, "once it has asked", false); !n.History.HasEveryValue(t.Context()) {
 			t.Error("it does not say that it has them")
 		}
 		mustRead(t, n, n.Revision(), everything, 1<<20)
@@ -90,7 +80,7 @@ func TestAPeersWrongBytesAreNeverTakenForAValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := fakePeers{t: t, byName: map[string]func(*entry.KeyValue, []byte) []byte{"a": garble}}
 		n := p.emptyNode()
-		if wantLacking(t, n, "once it has asked", true); hasEveryValue(t, n) {
+		if wantLacking(t, n, "once it has asked", true); n.History.HasEveryValue(t.Context()) {
 			t.Error("it says that it has them")
 		}
 		err := n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0000"))})
@@ -100,19 +90,25 @@ func TestAPeersWrongBytesAreNeverTakenForAValue(t *testing.T) {
 	})
 }
 
-func TestANodeDoesNotVouchForARottenValue(t *testing.T) { vouchWithRot(t, time.Hour) }
+func TestANodeDoesNotVouchForARottenValue(t *testing.T) { vouchWithRot(t, time.Hour, 1) }
 
 func TestANodeDoesNotVouchForARottenValueThatItHadNoTimeToRead(t *testing.T) {
-	known.Bug(t, "tally-7", "it says that it has them")
-	vouchWithRot(t, 0)
+	vouchWithRot(t, 0, 1)
 }
 
-func vouchWithRot(t *testing.T, readFor time.Duration) {
+func TestANodeDoesNotVouchForARottenValueThatIsStillInItsMemory(t *testing.T) {
+	vouchWithRot(t, time.Hour, 1<<20)
+}
+
+func vouchWithRot(t *testing.T, readFor time.Duration, recentBytes int64) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
-		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: dir}})
+		n := historytest.Start(t, historytest.Options{RecentBytes: recentBytes, Values: values.Options{Dir: dir}})
 		fillLarge(n, 100, 1000)
 		value := n.History.LocalValues(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0080"))})[0]
+		if !n.History.HasEveryValue(t.Context()) {
+			t.Error("it does not vouch for sound values")
+		}
 		files, _ := filepath.Glob(filepath.Join(dir, "*"))
 		for _, path := range files {
 			data, err := os.ReadFile(path)
@@ -120,7 +116,9 @@ func vouchWithRot(t *testing.T, readFor time.Duration) {
 				t.Fatal(err)
 			}
 		}
-		if has, _ := n.History.HasEveryValue(t.Context(), time.Now().Add(readFor)); has {
+		ctx, cancel := context.WithTimeout(t.Context(), readFor)
+		defer cancel()
+		if n.History.HasEveryValue(ctx) {
 			t.Error("it says that it has them")
 		}
 	})
