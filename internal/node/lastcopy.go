@@ -97,29 +97,49 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 
 // findOtherCopy is one attempt of awaitOtherCopy.
 func (m *member) findOtherCopy(ctx context.Context) error {
-	// A node that has yet to restore has no keys, but its disk may have values.
-	if m.history.Current() == nil {
+	if m.history.Current() == nil && !m.diskMayHaveValues() {
 		return m.bucketLacks()
 	}
-	asking, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	switch (*calls)(m).bestHolding(asking, m.history.Current().Position()) {
+	switch m.askWhoStays(ctx) {
 	case holdsAll:
 		return nil
 	case holdsKeys:
 		// The cluster goes on, so this machine may be about to be replaced. Only a read of every value shows that it can be.
 		return m.archive.CheckNow(ctx, repairTimeout-askTimeout)
 	}
-	return m.archive.CheckNow(ctx, lastReadTimeout)
+	err := m.archive.CheckNow(ctx, lastReadTimeout)
+	// A node that has just started may not have heard the others at first.
+	if errors.Is(err, archive.ErrPartlyRead) && m.askWhoStays(ctx) == holdsAll {
+		return nil
+	}
+	return err
+}
+
+// askWhoStays returns the most that another node holds of this one's state or, before its restore, of the bucket's.
+func (m *member) askWhoStays(ctx context.Context) holding {
+	at := m.Status().Head.Tip
+	if state := m.history.Current(); state != nil {
+		at = state.Position()
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return (*calls)(m).bestHolding(ctx, at)
+}
+
+// diskMayHaveValues is for a node that has yet to restore. It has no keys, but an earlier process may have left it a last copy.
+func (p *deps) diskMayHaveValues() bool {
+	var files []os.DirEntry
+	disk := wait.Disk{Timeout: cacheTimeout}
+	return !disk.Try(func() { files, _ = os.ReadDir(filepath.Join(p.DataDir, "values")) }) || len(files) > 0
 }
 
 // readWholeBucket returns nil once it has read all that holds the present state. That takes as long as it takes:
 // a read that stops moving fails by itself.
-func (m *member) readWholeBucket(ctx context.Context) error {
-	m.logger.Warn("not stopping yet, since this node may have the last copy of some data; reading the bucket to be sure of it")
+func (p *deps) readWholeBucket(ctx context.Context) error {
+	p.logger.Warn("not stopping yet, since this node may have the last copy of some data; reading the bucket to be sure of it")
 	for {
 		// An object is gone only if a leader has put a newer snapshot in its place.
-		if err := m.archive.CheckNow(ctx, math.MaxInt64); !errors.Is(err, archive.ErrGone) {
+		if err := p.archive.CheckNow(ctx, math.MaxInt64); !errors.Is(err, archive.ErrGone) {
 			return err
 		}
 	}
