@@ -35,7 +35,7 @@ func (flags flagNames) check(certFile, keyFile, caFile string) error {
 		if err != nil {
 			return err
 		}
-		if end := pair.last.Leaf.NotAfter; time.Now().After(end) {
+		if end := pair.last.Load().Leaf.NotAfter; time.Now().After(end) {
 			return fmt.Errorf("%s expired at %s", flags.cert, end.Format(time.RFC3339))
 		}
 	}
@@ -43,7 +43,7 @@ func (flags flagNames) check(certFile, keyFile, caFile string) error {
 		return nil
 	}
 	cas, err := FollowCAs(flags.ca, caFile, nil)
-	if err == nil && !slices.ContainsFunc(cas.last.all, func(ca *x509.Certificate) bool { return time.Now().Before(ca.NotAfter) }) {
+	if err == nil && !slices.ContainsFunc(cas.last.Load().all, func(ca *x509.Certificate) bool { return time.Now().Before(ca.NotAfter) }) {
 		return fmt.Errorf("every CA in %s has expired", flags.ca)
 	}
 	return err

@@ -12,7 +12,15 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
+
+// pairTimeout is when a disk is taken to hang, and one's own certificate to be unreadable. Whom to trust is never
+// decided without the disk, which may be only slow, and have a change that shuts somebody out.
+const pairTimeout = 10 * time.Second
 
 // Followed is what some files hold now. Each use reads them, since a file's time and size
 // need not change with its contents, and parses them if they have changed.
@@ -21,11 +29,12 @@ type Followed[T any] struct {
 	paths  []string
 	parse  func(contents [][]byte) (*T, error)
 	logger *slog.Logger
+	disk   wait.Disk
+	last   atomic.Pointer[T] // the last contents that made sense
 
 	mu   sync.Mutex // guards what follows
 	seen [][]byte
 	err  error // why seen makes no sense
-	last *T    // that did
 }
 
 func follow[T any](flags string, logger *slog.Logger, parse func([][]byte) (*T, error), paths ...string) (*Followed[T], error) {
@@ -38,8 +47,14 @@ func follow[T any](flags string, logger *slog.Logger, parse func([][]byte) (*T, 
 // Latest returns the last contents that made sense: a certificate and its key are not replaced
 // at one instant. It returns nil if f is nil.
 func (f *Followed[T]) Latest() *T {
-	last, _ := f.load()
-	return last
+	if f == nil {
+		return nil
+	}
+	// A read that ends late still counts. Until then no other is begun.
+	if began := time.Now(); !f.disk.Try(func() { _, _ = f.load() }) && time.Since(began) >= f.disk.Timeout {
+		f.logger.Warn("cannot reload "+f.flags, "error", "the disk does not answer")
+	}
+	return f.last.Load()
 }
 
 // load returns the last contents that made sense, and an error if those of now do not.
@@ -56,7 +71,7 @@ func (f *Followed[T]) load() (*T, error) {
 		contents, err = append(contents, text), errors.Join(err, failed)
 	}
 	if slices.EqualFunc(contents, f.seen, bytes.Equal) {
-		return f.last, f.err
+		return f.last.Load(), f.err
 	}
 	f.seen = contents
 	var parsed *T
@@ -67,21 +82,24 @@ func (f *Followed[T]) load() (*T, error) {
 		f.err = fmt.Errorf("%s: %w", f.flags, err)
 		f.logger.Warn("cannot reload "+f.flags, "error", err)
 	} else {
-		f.last, f.err = parsed, nil
+		f.last.Store(parsed)
+		f.err = nil
 		f.logger.Info("reloaded " + f.flags)
 	}
-	return f.last, f.err
+	return f.last.Load(), f.err
 }
 
 // FollowPair follows a certificate and its key, in PEM. Errors and log lines name the flags.
 func FollowPair(flags, certFile, keyFile string, logger *slog.Logger) (*Followed[tls.Certificate], error) {
-	return follow(flags, logger, func(contents [][]byte) (*tls.Certificate, error) {
+	f, err := follow(flags, logger, func(contents [][]byte) (*tls.Certificate, error) {
 		if _, err := certificatesIn(contents[0]); err != nil {
 			return nil, fmt.Errorf("%s: %w", certFile, err)
 		}
 		pair, err := tls.X509KeyPair(withoutBOM(contents[0]), withoutBOM(contents[1]))
 		return &pair, err
 	}, certFile, keyFile)
+	f.disk.Timeout = pairTimeout
+	return f, err
 }
 
 // CAs are the certificate authorities in one file.

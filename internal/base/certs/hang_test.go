@@ -13,17 +13,41 @@ import (
 	"github.com/cairn-kv/cairn/test/known"
 )
 
+// hang has the reads of a file wait until thaw is called, or for a minute. They then get text. thaw reports whether it came first.
+func hang(path string, text []byte) (thaw func() bool) {
+	must(0, os.Remove(path))
+	must(0, syscall.Mkfifo(path, 0o600))
+	pipe := must(os.OpenFile(path, os.O_RDWR, 0))
+	end := func() { os.Remove(path); pipe.Write(text); pipe.Close() }
+	patience := time.AfterFunc(time.Minute, end)
+	return func() bool { defer end(); return patience.Stop() }
+}
+
 func TestTheLastCertificateIsUsedWhileItsFileHangs(t *testing.T) {
-	known.SlowBug(t, "tally-2", "would have waited for the file")
-	own := certstest.NewCA(t).Issue("node")
+	t.Parallel()
+	ca := certstest.NewCA(t)
+	own, renewed := ca.Issue("node"), ca.Issue("renewed")
 	pair := must(certs.FollowPair("the pair", own.CertFile, own.KeyFile, quiet))
 	before := pair.Latest()
-	must(0, os.Remove(own.KeyFile))
-	must(0, syscall.Mkfifo(own.KeyFile, 0o600))
-	silent := must(os.OpenFile(own.KeyFile, os.O_RDWR, 0))
-	defer silent.Close()
-	patience := time.AfterFunc(time.Minute, func() { os.Remove(own.KeyFile); silent.Close() })
-	if first, next := pair.Latest(), pair.Latest(); first != before || next != before || !patience.Stop() {
-		t.Error("a handshake would have waited for the file, or had no certificate")
+	must(0, os.Rename(renewed.CertFile, own.CertFile))
+	thaw := hang(own.KeyFile, must(os.ReadFile(renewed.KeyFile)))
+	if first, next := pair.Latest(), pair.Latest(); !thaw() || first != before || next != before {
+		t.Fatal("a handshake would have waited for the file, or had no certificate")
+	}
+	// The key's file is gone, so only the late read has it.
+	for deadline := time.Now().Add(time.Minute); pair.Latest() == before; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the late read does not count")
+		}
+	}
+}
+
+func TestAHandshakeDoesNotWaitForTheFileOfItsCAs(t *testing.T) {
+	known.SlowBug(t, "tally-2", "would have waited for the file")
+	path := certstest.NewCA(t).Issue("any").CertFile
+	cas := must(certs.FollowCAs("the CAs", path, quiet))
+	thaw := hang(path, nil)
+	if cas.Latest(); !thaw() {
+		t.Error("a handshake would have waited for the file")
 	}
 }
