@@ -6,6 +6,6 @@
 
 **Fix.** The one function that reads the archive's objects gives no bytes for `EIO`, and logs it. Every reader, the leader's checks too, takes that for damage after a second look, and works around it or repairs it. The same holds for the backlog's files.
 
-**Cost.** An `EIO` that lasts for two reads and then passes causes a needless snapshot.
+**Cost.** An `EIO` that lasts for [2 s](bug-blips-1-a-brief-read-error-counted-as-damage.md) and then passes causes a needless snapshot.
 
 **Test.** `TestARestoreWorksAroundASnapshotOnABadSector` in internal/storage/archive.

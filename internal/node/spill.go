@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"iter"
 	"math"
 	"path/filepath"
 	"time"
@@ -63,15 +64,16 @@ func (m *member) tendSpill() {
 
 // mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
 func (m *member) mendSpill(ctx context.Context) {
-	m.archive.MendSpill(ctx, func(ctx context.Context, c head.Chunk) []byte {
-		for _, name := range (*calls)(m).Names() {
-			if data := loan.Repack(ctx, m.archive, c, func(ctx context.Context, question []byte) ([]byte, error) {
-				return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
-			}); data != nil {
-				return data
+	m.archive.MendSpill(func(c head.Chunk) iter.Seq[[]entry.Record] {
+		return func(yield func([]entry.Record) bool) {
+			for _, name := range (*calls)(m).Names() {
+				if records := loan.Records(ctx, m.archive, c, func(ctx context.Context, question []byte) ([]byte, error) {
+					return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
+				}); records != nil && !yield(records) {
+					return
+				}
 			}
 		}
-		return nil
 	})
 }
 

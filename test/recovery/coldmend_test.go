@@ -15,12 +15,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The follower's cache is cold, so its files lack previous values that the others' records have.
 func TestAWatchOutlivesDamageToTheBacklogOfAFollowerWithANewDisk(t *testing.T) {
-	known.SlowBug(t, "wears-2", "the watch ended .*could not be mended")
 	const keys = 150
 	s := &scene{t: t}
 	s.begin(cluster.Config{Nodes: 3, Flags: []string{"--backlog-bytes", "4MiB", "--recent-bytes", "1MiB"}})

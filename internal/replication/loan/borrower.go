@@ -48,8 +48,8 @@ func (b *Borrower) Borrow(ctx context.Context, ask Ask) (*Loan, error) {
 	return &t.Loan, nil
 }
 
-// Repack returns the object of a spilled chunk, made from a lender's records, or else nil.
-func Repack(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) []byte {
+// Records returns those of a spilled chunk from a lender, or else nil.
+func Records(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) []entry.Record {
 	t := &transfer{Borrower: &Borrower{Archive: a}, ctx: ctx, send: ask, at: c.Last}
 	var all []entry.Record
 	for after := c.After; after != c.Last; after = all[len(all)-1].Position {
@@ -59,7 +59,7 @@ func Repack(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) []by
 		}
 		all = append(all, records...)
 	}
-	return a.RepackChunk(c, all)
+	return all
 }
 
 // A transfer is one attempt, with one lender.

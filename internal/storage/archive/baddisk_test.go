@@ -3,11 +3,19 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"iter"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -80,4 +88,51 @@ func TestARestoreWorksAroundASnapshotOnABadSector(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.WantState(state, l.Latest.Tip.Index)
+}
+
+func TestABriefReadErrorIsNoDamage(t *testing.T) {
+	l := NewLeader(t, Small, Policy{})
+	l.Run(3, 4)
+	var slept atomic.Int64
+	o := l.Opts
+	o.Sleep = func(_ context.Context, d time.Duration) error { slept.Add(int64(d)); return nil }
+	o.Damaged = func(object string) { t.Error("it has reported", object) }
+	l.Bucket.Intercept(func(_, name string) error {
+		if _, isData := objname.Parse(name); isData && slept.Load() < int64(time.Second/2) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, _, err := New(l.Bucket, o).Restore(l.Ctx, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
+	l, disk := NewSpillingLeader(t)
+	for range 2 {
+		l.Do(store.Put(&pb.PutRequest{Key: Key(0), Value: make([]byte, 1000)}))
+	}
+	if err := errors.Join(l.Spill(), l.Spill()); err != nil {
+		t.Fatal(err)
+	}
+	c := l.Archive.Spilled().Chunks[3]
+	if err := disk.Remove(spillDir + "/" + Must(disk.List(spillDir))[3]); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := l.Archive.EntriesAfter(l.Ctx, c, 0); err == nil {
+		t.Fatal("it has read a file that is gone")
+	}
+	records := slices.Clone(l.Records[c.After.Index:c.Last.Index])
+	records[1].Previous = []*entry.KeyValue{records[1].Previous[0].WithValue(make([]byte, 1000))}
+	l.Archive.MendSpill(func(head.Chunk) iter.Seq[[]entry.Record] { return slices.Values([][]entry.Record{records}) })
+	if err := l.Archive.SpillDamage(); err != nil || l.Archive.Spilled().Chunks[3] == c {
+		t.Fatal("the chunk was not replaced:", err)
+	}
+	// The replica still knows the chunk by its old name.
+	Must(l.Archive.EntriesAfter(l.Ctx, c, 0))
+	Must(l.Archive.ChunkRecords(l.Ctx, Must(l.Archive.PutSpilled(l.Ctx, 1, c.After, c)), 0))
+	if l.ReopenSpill(disk); len(l.Archive.Spilled().Chunks) != 5 {
+		t.Error("the next process finds", l.Archive.Spilled().Chunks)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -26,7 +27,26 @@ func (a *Archive) InlineChunk(cluster uint64, epoch entry.Epoch, after entry.Pos
 }
 
 // read makes one attempt to read a range of o, or all of it if bytes is 0.
-func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data []byte, err error) {
+func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) ([]byte, error) {
+	data, err := a.readOnce(ctx, o, offset, bytes)
+	// Damage to the bucket ends watches, while the readers of the spill try again.
+	if errors.Is(err, syscall.EIO) && !o.spilled {
+		if err = a.opts.Sleep(ctx, diskErrorPause); err == nil {
+			data, err = a.readOnce(ctx, o, offset, bytes)
+		}
+	}
+	if errors.Is(err, syscall.EIO) {
+		// Waiting longer does not mend a bad sector. Its reader takes the lack of bytes for damage, after a second look.
+		a.opts.Logger.Error("the disk cannot read an object", "error", err)
+		return nil, nil
+	}
+	return data, err
+}
+
+// diskErrorPause lets a disk's brief failure pass. A download has two, and a stopping node must find damage within 3 s.
+const diskErrorPause = time.Second
+
+func (a *Archive) readOnce(ctx context.Context, o object, offset, bytes int64) (data []byte, err error) {
 	switch size := int64(len(o.inline)); {
 	case size > 0 && bytes == 0:
 		return []byte(o.inline), nil
@@ -38,11 +58,6 @@ func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data
 		data, _, err = a.bucket.Get(ctx, o.name)
 	default:
 		data, err = a.bucket.GetRange(ctx, o.name, offset, bytes)
-	}
-	if errors.Is(err, syscall.EIO) {
-		// Waiting does not mend a bad sector. Its reader takes the lack of bytes for damage, after a second look.
-		a.opts.Logger.Error("the disk cannot read an object", "error", err)
-		return nil, nil
 	}
 	return data, err
 }

@@ -294,14 +294,45 @@ func (s *Spill) write() error {
 	return nil
 }
 
-// replace stores c's object again, unless c has been trimmed.
-func (s *Spill) replace(c head.Chunk, data []byte) error {
+// replace stores c anew from its records, unless c has been trimmed. If they have other
+// previous values loaded than c had, the chunk gets another name: see current.
+func (s *Spill) replace(c head.Chunk, records []entry.Record, blockBytes int) error {
+	var p packer
+	mended := p.packChunk(s.keys, c.Cluster, spillEpoch, c.After, records, blockBytes).chunks[0].Chunk
+	if mended.Last != c.Last || mended.Omitted == c.Omitted && mended != c {
+		return errors.New("the records do not make that chunk")
+	}
 	s.ioMu.Lock()
 	defer s.ioMu.Unlock()
 	if !slices.Contains(s.Chunks(), c) {
 		return nil
 	}
-	return s.store(filepath.Join(s.dir, spillFile(objname.Chunk(c))), data)
+	// Two files must never have the same entries. A crash before the rename leaves a damaged file, as before.
+	from, to := spillFile(objname.Chunk(c)), spillFile(p.name)
+	if err := s.store(filepath.Join(s.dir, from), p.object); err != nil || from == to {
+		return err
+	}
+	if err := s.fs.Rename(filepath.Join(s.dir, from), filepath.Join(s.dir, to)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	chunks := slices.Clone(s.Chunks())
+	if i := slices.Index(chunks, c); i >= 0 {
+		chunks[i] = mended
+		s.set(chunks)
+	} else if i := slices.Index(s.garbage, from); i >= 0 { // it was trimmed meanwhile
+		s.garbage[i] = to
+	}
+	s.mu.Unlock()
+	return s.fs.SyncDir(s.dir)
+}
+
+// current returns the chunk that has replaced c, or else c. s may be nil.
+func (s *Spill) current(c head.Chunk) head.Chunk {
+	if rest := endingAfter(s.Chunks(), c.After.Index); c.Epoch == spillEpoch && len(rest) > 0 && rest[0].After == c.After && rest[0].Last == c.Last {
+		return rest[0]
+	}
+	return c
 }
 
 // store makes a file, atomically and durably.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -42,11 +43,11 @@ func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []ent
 	return a.opts.Spill.add(cluster, after, records, a.opts.BlockBytes)
 }
 
-// MendSpill writes anew the spilled chunks that were found damaged, as far as find has their objects.
-func (a *Archive) MendSpill(ctx context.Context, find func(context.Context, head.Chunk) []byte) {
+// MendSpill writes anew the spilled chunks that were found damaged, as far as other nodes have copies of their records.
+func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record]) {
 	s := a.opts.Spill
 	for object, failures := range s.damaged.Range {
-		if a.mendSpilled(ctx, object.(string), find) {
+		if a.mendSpilled(object.(string), copies) {
 			s.damaged.Delete(object)
 		} else {
 			s.damaged.Store(object, failures.(int)+1)
@@ -55,13 +56,20 @@ func (a *Archive) MendSpill(ctx context.Context, find func(context.Context, head
 }
 
 // mendSpilled reports whether the object is sound now, or has left the spill.
-func (a *Archive) mendSpilled(ctx context.Context, object string, find func(context.Context, head.Chunk) []byte) bool {
+func (a *Archive) mendSpilled(object string, copies func(head.Chunk) iter.Seq[[]entry.Record]) bool {
 	name, _ := objname.Parse(object)
 	rest := endingAfter(a.opts.Spill.Chunks(), name.Last-1)
 	if len(rest) == 0 || objname.Chunk(rest[0]) != object {
 		return true
 	}
-	if data := find(ctx, rest[0]); !a.IsChunk(rest[0], data) || a.opts.Spill.replace(rest[0], data) != nil {
+	var records []entry.Record
+	for records = range copies(rest[0]) {
+		// Any will do, but a watch may have to wait for the bucket if it wants a previous value that is lacking.
+		if lacking := omitted(records); lacking == 0 || lacking == rest[0].Omitted {
+			break
+		}
+	}
+	if records == nil || a.opts.Spill.replace(rest[0], records, a.opts.BlockBytes) != nil {
 		return false
 	}
 	a.opts.Logger.Warn("mended a damaged file of the backlog from another node's copy", "file", spillFile(object))
@@ -82,6 +90,7 @@ func (a *Archive) SpillDamage() error {
 
 // ChunkRecords returns c's records after an index.
 func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
+	c = a.opts.Spill.current(c)
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return nil, err
@@ -112,6 +121,7 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 		}
 		return a.PutChunk(ctx, c.Cluster, epoch, after, records)
 	}
+	c = a.opts.Spill.current(c)
 	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes, nil)
 	if err != nil {
 		return head.Chunk{}, err
