@@ -15,4 +15,18 @@
 Two ways to such a snapshot were weighed, and neither was built. A last copy that is written now and then lacks every later write, since the log is trimmed as the bucket takes it. To keep the newest snapshot and the chunks after it on each voter's disk would work.
 But every follower would download all that the leader uploads, and a disk that is large enough today could be too small.
 
+**Tried: keep only the keys.** The cache has the values already, and a restore reads only the end of each object. So a node kept those ends and the indexes in files, and a read that met damage used them.
+The node then restored, led, and took a snapshot. Each case killed three real nodes, deleted every chunk, index and snapshot, and started the nodes again.
+
+| | the leader keeps each chunk as it puts it, and downloads the rest each second | it keeps indexes as it puts them too, and followers download as well |
+|---|---|---|
+| just after a flush, as in the marked test | failed: the newest index was not kept yet | passed twice |
+| after a small write; under load, with large values or small | passed | passed twice |
+| the leader is killed first | failed in the same way | passed twice |
+| the leader's disk is lost too | failed | failed twice |
+
+The files took about 1% of the chunks' size with values of 8 KB, and all of it with values of 40 bytes.
+[The second attempt](bug-known-N17-kept-keys.patch) thus works if the leader's disk survives, but it is not fit to keep. Every upload waits for a sync of the leader's disk, so a disk that hangs would stop the flushes.
+And nothing deletes the files, when the log needs the room or a key is retired. To finish it is left to try. To cover a lost disk too, a follower would have to hold its log until it had those files.
+
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.
