@@ -42,7 +42,8 @@ func (c *Copier) checkLineage(ctx context.Context, h *head.Head) error {
 
 // noteIdentity records that of a source whose history passes through the backup's. The first note is made even without one.
 func (c *Copier) noteIdentity(ctx context.Context, h *head.Head) error {
-	id, err := identity.Read(ctx, c.source, h.Cluster)
+	ids, err := identity.Lineage(ctx, c.source, h.Cluster)
+	id := ids[len(ids)-1]
 	if errors.Is(err, identity.ErrCopy) {
 		id, err = c.identity, nil
 	}

@@ -57,9 +57,9 @@ func Read(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, erro
 	return s.ID, err
 }
 
-// Lineage is Read, but also returns the identities from which the cluster has come by moves that lost nothing.
+// Lineage is Read for a backup. It returns the identities from which the cluster has come by moves that lost nothing, and then its own.
 func Lineage(ctx context.Context, a *archive.Archive, cluster uint64) ([]uint64, error) {
-	s, err := readIdentity(ctx, a, cluster)
+	s, err := readByAnyPath(ctx, a, cluster)
 	return append(s.Former, s.ID), err
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const (
@@ -246,13 +245,21 @@ func TestABucketIsItselfThoughOneEndpointListsWholeSeconds(t *testing.T) {
 }
 
 func TestADirectoryIsItselfThroughALink(t *testing.T) {
-	known.Bug(t, "chores-5", "the cluster's home is")
-	dir, link, store := t.TempDir(), filepath.Join(t.TempDir(), "link"), memory.New(time.Now)
+	dir, link, other := t.TempDir(), filepath.Join(t.TempDir(), "link"), t.TempDir()
 	Must(0, os.Symlink(dir, link))
-	Must(Ensure(t.Context(), openAt(store, "file://"+dir), homeCluster))
-	for path, want := range map[string]error{link: nil, t.TempDir(): ErrCopy} {
-		if _, err := Read(t.Context(), openAt(store, "file://"+path), homeCluster); !errors.Is(err, want) {
-			t.Errorf("at %s: got %v, and not %v", path, err, want)
+	for paths, want := range map[[2]string]error{
+		{dir, link}: nil, {link, dir}: nil,
+		{dir, other}: ErrCopy, {other, link}: ErrCopy, {dir + "/gone", other + "/gone"}: ErrCopy,
+	} {
+		store := memory.New(time.Now)
+		Must(Ensure(t.Context(), openAt(store, "file://"+paths[0]), homeCluster))
+		a := openAt(store, "file://"+paths[1])
+		_, forBackup := Lineage(t.Context(), a, homeCluster)
+		if err := Vouch(t.Context(), a, homeCluster); !errors.Is(err, want) || !errors.Is(forBackup, want) {
+			t.Errorf("%v: got %v and %v, and not %v", paths, err, forBackup, want)
+		}
+		if _, err := Admit(t.Context(), a, &head.Head{Cluster: homeCluster}, "", nil); !errors.Is(err, ErrCopy) {
+			t.Errorf("%v: a node, whose link could be turned as it runs, got %v", paths, err)
 		}
 	}
 }
