@@ -62,8 +62,8 @@ func WarnOfVersions(ctx context.Context) func() {
 const (
 	// objectBytesMax is the most that one put can store, so no object of ours is larger.
 	objectBytesMax = 5 << 30
-	// getsMax is how often a get is sent, while the store lists the object and yet cannot find it.
-	getsMax = 3
+	// readsMax is how often a get is sent while the store cannot find an object that it lists, and a listing while it cannot find the bucket.
+	readsMax = 3
 )
 
 // A page after the first is asked for up to pageAttemptsMax times, pagePause apart.
@@ -153,12 +153,12 @@ func (s *store) GetRange(ctx context.Context, name string, offset, length int64)
 }
 
 func (s *store) get(ctx context.Context, name string, offset, length int64) (got Download, data []byte, err error) {
-	for range getsMax {
+	for range readsMax {
 		err = s.pace.read(ctx, name, func() (err error) {
 			got, err = s.api.Get(ctx, s.Prefix+name, offset, length)
 			return err
 		})
-		if errors.Is(err, bucket.ErrNotFound) {
+		if saysMissing(err) {
 			err = s.confirmAbsence(ctx, name, bucket.ErrNotFound)
 		}
 		if err != errListed {
@@ -177,12 +177,18 @@ func (s *store) get(ctx context.Context, name string, offset, length int64) (got
 	return got, data, err
 }
 
+func saysMissing(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrNoBucket)
+}
+
 // confirmAbsence follows a 404, and returns verdict if a listing agrees. That an object is missing is evidence:
 // without the head a node halts, and without a rival's record it goes on. So one answer, which may be a passing
 // fault, is not enough. The verdict was true at the instant of the listing, which lies within the call.
 func (s *store) confirmAbsence(ctx context.Context, name string, verdict error) error {
 	listed, err := s.list(ctx, name)
 	switch {
+	case errors.Is(err, bucket.ErrNoBucket):
+		return err
 	case err != nil:
 		return fmt.Errorf("list, to see that it is missing: %w", err)
 	case len(listed) > 0 && listed[0].Name == name:
@@ -197,8 +203,10 @@ func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		return err
 	})
 	switch {
-	case errors.Is(err, bucket.ErrNotFound) && cond.ETag != "":
+	case saysMissing(err) && cond.ETag != "":
 		err = s.confirmAbsence(ctx, name, bucket.ErrConditionFailed)
+	case saysMissing(err): // if the bucket is there, this put may be tried again
+		err = s.confirmAbsence(ctx, name, errors.New(err.Error()))
 	case err == nil && etag == "":
 		err = errNoETag
 	}
@@ -214,10 +222,15 @@ func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error
 }
 
 func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, err error) {
-	err = s.pace.read(ctx, prefix, func() (err error) {
-		list, err = s.api.List(ctx, s.Prefix+prefix)
-		return err
-	})
+	// Callers give up on a bucket that is missing, so the store must say that more than once.
+	for range readsMax {
+		if err = s.pace.read(ctx, prefix, func() (err error) {
+			list, err = s.api.List(ctx, s.Prefix+prefix)
+			return err
+		}); !errors.Is(err, bucket.ErrNoBucket) {
+			break
+		}
+	}
 	if errors.Is(err, bucket.ErrNotFound) { // which must not pass for the absence of an object
 		err = errors.New(err.Error())
 	}
@@ -234,7 +247,7 @@ func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, 
 
 func (s *store) Delete(ctx context.Context, name string) error {
 	err := s.pace.write(ctx, name, func() error { return s.api.Delete(ctx, s.Prefix+name) })
-	if errors.Is(err, bucket.ErrNotFound) {
+	if saysMissing(err) {
 		err = s.confirmAbsence(ctx, name, nil)
 	}
 	return s.wrap("delete", name, err)
