@@ -48,8 +48,11 @@ func (a *Account) Share(r Resource) int64 { return a.ledger.limits[r] - a.ledger
 // Bytes returns r's size.
 func (r *Room) Bytes() int64 { return r.bytes }
 
-// TryGrow makes r as large as bytes, if there is room now. A client's responses get half
+// Max returns the most that TryGrow can ever give. A client's responses get half
 // of the limit, which leaves a quarter for its next requests.
+func (r *Room) Max() int64 { return r.account.ledger.limits[Bytes] / 2 }
+
+// TryGrow makes r as large as bytes, if there is room now.
 func (r *Room) TryGrow(bytes int64) bool {
 	r.account.responses.admitting.Lock()
 	defer r.account.responses.admitting.Unlock()
@@ -70,7 +73,7 @@ func (r *Room) fits(bytes, uncounted int64) bool {
 		// What is forced on a ledger has no bound but that no more responses are made.
 		return l.overdrafts.Load()+uncounted <= max(a.Share(Bytes), bytes) && l.held[Bytes].Load() < l.limits[Bytes]
 	}
-	return a.responses.bytes.Load()+uncounted <= l.limits[Bytes]/2 &&
+	return a.responses.bytes.Load()+uncounted <= r.Max() &&
 		a.check(Bytes, a.held[Bytes].Load()+uncounted, l.held[Bytes].Load()+uncounted, bytes, 1) == nil
 }
 

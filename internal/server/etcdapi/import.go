@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -53,10 +54,12 @@ var importService = grpc.ServiceDesc{
 // importNext carries out one command, which comes in pieces and ends with an empty one.
 func (s *Server) importNext(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	room := frontend.AccountOf(ctx).Room()
+	account := frontend.AccountOf(ctx)
+	room := account.Room()
 	defer room.Release()
 	var encoded []byte
-	for {
+	var size int64 // goes on counting once there is no room, to tell whether there ever will be
+	for fits := true; ; {
 		piece := new(wrapperspb.BytesValue)
 		if err := stream.RecvMsg(piece); err != nil {
 			return err
@@ -64,12 +67,21 @@ func (s *Server) importNext(stream grpc.ServerStream) error {
 		if len(piece.Value) == 0 {
 			break
 		}
-		if encoded = append(encoded, piece.Value...); len(encoded) > importBytesMax {
+		if size += int64(len(piece.Value)); size > importBytesMax {
 			return refusalErrors[store.TooLarge]
 		}
-		if !room.TryGrow(int64(len(encoded))) {
-			return frontend.LimitError(errors.New("no room for the import's next revisions"))
+		if fits = fits && room.TryGrow(size); fits {
+			encoded = append(encoded, piece.Value...)
+		} else if account.Anonymous() {
+			break
 		}
+	}
+	switch {
+	case size > room.Max() && !account.Anonymous():
+		return status.Errorf(codes.InvalidArgument, "cairn: what follows etcd's revision %d takes %d bytes at once, and this node can never have room for over %d: "+
+			"give the nodes more --memory-bytes or a higher --%s, and run it again", s.history.Current().Revision(), size, room.Max(), quota.Bytes.Flag())
+	case size > int64(len(encoded)):
+		return frontend.LimitError(errors.New("no room for the import's next revisions"))
 	}
 	refusal, err := s.submitImport(ctx, encoded)
 	if err != nil {

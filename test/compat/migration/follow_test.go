@@ -351,3 +351,25 @@ func TestAMoveShowsWhereItStandsAndFollowsAuthenticationBeingEnabled(t *testing.
 	target.Switch(t, etcd.Endpoints(), nodes.Cluster, "--user", "root:secret").Ends(0, switched)
 	run("undo", "key", "--time", before.Format(time.RFC3339Nano), "--user", "root:secret", "--endpoints", nodes.Endpoints()[0]).Ends(1, "etcd records no times")
 }
+
+func TestAMoveEndsAtARevisionForWhichTheNodesCanNeverHaveRoom(t *testing.T) {
+	t.Parallel()
+	etcd, small := startEtcd(t), quickBucket
+	small.Flags = []string{"--max-inflight-bytes", "4MiB"}
+	many(t, 45, func(ctx context.Context, i int) error {
+		_, err := etcd.Put(ctx, fmt.Sprintf("/long/%050000d", i), "")
+		return err
+	})
+	nodes, follower := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, small))
+	_, err := etcd.Delete(t.Context(), "/long/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	follower.Await("room")
+	require.NotContains(t, follower.Log(), "no room", "it waits")
+	follower.Ends(1, "give the nodes more --memory-bytes")
+
+	for _, n := range nodes.Nodes() {
+		n.Flags = append(n.Flags, "--max-inflight-bytes", "16MiB")
+		require.NoError(t, errors.Join(n.Stop(clustertest.Context(t)), n.Start(), n.AwaitReady(clustertest.Context(t))))
+	}
+	target.Switch(t, etcd.Endpoints(), nodes.Cluster).Ends(0, switched)
+}
