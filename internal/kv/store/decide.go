@@ -173,7 +173,7 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 	case KindTokens:
 		s.recordTokens(c, now, fx)
 	case KindImport:
-		changes, v.Refusal = s.follow(c.Import, now, fx)
+		changes, v.Refusal = s.follow(quota, c.Import, now, fx)
 	default:
 		panic("store: a command without a kind")
 	}

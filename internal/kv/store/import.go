@@ -49,7 +49,7 @@ type Import struct {
 
 // follow evaluates a KindImport. It refuses with FutureRevision if the revisions do not meet the
 // store's, and with KeyNotFound or LeaseNotFound if etcd's keys are not the store's.
-func (s *State) follow(im *Import, now entry.Stamp, fx *effects) ([]entry.KeyValue, Refusal) {
+func (s *State) follow(quota Quota, im *Import, now entry.Stamp, fx *effects) ([]entry.KeyValue, Refusal) {
 	switch had := s.Revision() - im.After; {
 	case !s.source.Importing() || im.Source != s.source.Cluster:
 	case had < 0:
@@ -61,7 +61,7 @@ func (s *State) follow(im *Import, now entry.Stamp, fx *effects) ([]entry.KeyVal
 	case im.Switch && had > int64(len(im.Revisions)):
 		return nil, FutureRevision
 	case im.Switch:
-		return nil, s.switchOver(im, now, fx)
+		return nil, s.switchOver(quota, im, now, fx)
 	}
 	return nil, Accepted
 }
@@ -110,7 +110,7 @@ func (s *State) replacePolicy(whole *auth.Edit) *auth.Edit {
 	return e
 }
 
-func (s *State) switchOver(im *Import, now entry.Stamp, fx *effects) Refusal {
+func (s *State) switchOver(quota Quota, im *Import, now entry.Stamp, fx *effects) Refusal {
 	if im.Keys != int64(s.Keys()) {
 		return KeyNotFound
 	}
@@ -131,6 +131,10 @@ func (s *State) switchOver(im *Import, now entry.Stamp, fx *effects) Refusal {
 	}
 	if attached != s.leases.attached.len() {
 		return LeaseNotFound
+	}
+	after := s.usage()
+	if after.memory += int64(len(leases)) * leaseOverheadBytes; quota.usedBy(after) >= 1 { // neither side would take writes
+		return NoSpace
 	}
 	fx.leases, fx.source = leases, Source{im.Source, s.Revision()}
 	return Accepted

@@ -98,3 +98,20 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+// Once it has switched, etcd takes no writes for good.
+func TestNoSwitchLeavesAStoreThatIsFull(t *testing.T) {
+	s := following(t)
+	used := s.usage()
+	p := Proposal{Caller: auth.Node, Command: Command{Kind: KindImport, Import: &Import{Source: sourceID, After: 10, Switch: true, Keys: 1, Leases: []Lease{{ID: 9, TTL: 5}}}}}
+	for q, want := range map[Quota]Refusal{
+		{Bytes: used.bytes}: NoSpace,
+		{DiskFull: true}:    NoSpace,
+		{MemoryBytes: used.memory + leaseOverheadBytes}:                            NoSpace,
+		{Bytes: used.bytes + 1, MemoryBytes: used.memory + leaseOverheadBytes + 1}: Accepted,
+	} {
+		if v, body := s.DecideWithin(q, new(Operands), p, s.Stamp()); v.Refusal != want || (body != nil) != (want == Accepted) {
+			t.Errorf("within %+v: %v, and an entry: %t", q, v.Refusal, body != nil)
+		}
+	}
+}

@@ -74,8 +74,9 @@ func share(used, bound int64) float64 {
 }
 
 // Used returns the share of q that s takes. From 1 on, s is full.
-func (q Quota) Used(s *State) float64 {
-	u := s.usage()
+func (q Quota) Used(s *State) float64 { return q.usedBy(s.usage()) }
+
+func (q Quota) usedBy(u usage) float64 {
 	used := max(share(u.bytes, q.Bytes), share(u.memory, q.MemoryBytes))
 	if q.DiskFull {
 		return max(used, 1)
