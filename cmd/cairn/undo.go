@@ -21,7 +21,7 @@ func undoCommand() *cobra.Command {
 		Long: "Put the keys under a prefix back as they were at a revision or a time, in the running cluster.\n\n" +
 			"It shows what will change, and asks. The past comes from the bucket, so it may have been compacted.\n" +
 			"Watchers see ordinary writes. A key that changes after it was shown is left alone, and named.\n" +
-			"If interrupted, run it again with the --revision that it printed.",
+			"If interrupted, run it again with the --revision that its error names.",
 		Example: `  cairn undo /registry/configmaps/shop/ --time "10m ago" --bucket s3://my-bucket/prod`,
 		Args:    cobra.ExactArgs(1),
 	}

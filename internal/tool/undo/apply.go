@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -37,9 +36,12 @@ func refusal(err error) string {
 
 // Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
 func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
-	if err := p.refresh(ctx); err != nil {
+	before, err := p.refresh(ctx)
+	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
+	// A write may be applied though its answer never comes.
+	fmt.Fprintf(out, "To take this back, undo to --revision %d.\n", before)
 	a := applier{Plan: p, out: out}
 	for left, keys := p.changes, batchKeys; len(left) > 0; {
 		batch := left[:min(keys, nextBatch(left))]
@@ -77,16 +79,16 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// refresh learns what no compare can see, and may have happened while the plan was being read.
-func (p *Plan) refresh(ctx context.Context) error {
+// refresh learns what no compare can see, and may have happened while the plan was being read. It returns the present revision.
+func (p *Plan) refresh(ctx context.Context) (int64, error) {
 	if err := p.followLeases(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	now, err := p.get(ctx, p.prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return p.deleted.catchUp(ctx, now.Header.Revision)
+	return now.Header.Revision, p.deleted.catchUp(ctx, now.Header.Revision)
 }
 
 // An applier counts and names what becomes of a plan's changes.
@@ -104,9 +106,6 @@ func (a *applier) leave(why string, c change) {
 // settle goes through the outcome of a batch. It deletes again a key that was made and deleted while the batch was on its way.
 func (a *applier) settle(ctx context.Context, batch []change, response *clientv3.TxnResponse) error {
 	revision := response.Header.Revision
-	if a.written == 0 && slices.ContainsFunc(response.Responses, func(r *pb.ResponseOp) bool { return r.GetResponseTxn().GetSucceeded() }) {
-		fmt.Fprintf(a.out, "To take this back, undo to --revision %d.\n", revision-1)
-	}
 	if err := a.deleted.catchUp(ctx, revision); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package undo_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -128,5 +129,22 @@ func TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldValue(t *te
 		if kvs := must(other.Get(ctx, "/key", clientv3.WithRev(revision))).Kvs; len(kvs) > 0 {
 			t.Errorf("the old value showed at revision %d", revision)
 		}
+	}
+}
+
+// That write may be applied though the command never hears of it, and a second run would then name a revision that has it.
+func TestTheWayBackIsPrintedBeforeTheFirstWriteIsSent(t *testing.T) {
+	ctx := t.Context()
+	c, address, source := start(t)
+	good := must(c.Put(ctx, "/a", "old")).Header.Revision
+	must(c.Put(ctx, "/a", "new"))
+	var said strings.Builder
+	var saidBefore string
+	plan := must(undo.NewPlan(ctx, source, overtaken(t, address, "/a", func() { saidBefore = said.String() }), "/", archive.RestorePoint{Revision: good}))
+	defer plan.Close()
+	last := must(c.Put(ctx, "/while shown", "")).Header.Revision
+	must(0, plan.Apply(ctx, &said))
+	if !strings.Contains(saidBefore, fmt.Sprintf("undo to --revision %d.", last)) {
+		t.Errorf("by then it had said %q", saidBefore)
 	}
 }
