@@ -1,4 +1,4 @@
-# chores-6, chores-7: The original's closed head was copied to the new home, and ended its nodes
+# chores-7: The original's closed head was copied to the new home, and ended its nodes
 
 **Found by** an independent test of the operator's tools, with real processes.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A true closing is put over the newest head, and keeps the identity's id. Any other is a rollback, so the node halts, and can be asked for a snapshot.
 
-**Left.** The job also puts back the ledger of revisions and the identity. So `cairn recover` then needs `--accept-shared-revisions`, and `cairn adopt` needs `--assume-no-original`.
+**Left.** The halt itself is [chores-6](bug-chores-6-a-copied-closing-halts-the-new-home.md).
 
 **Test.** `TestAClosedHeadEndsANodeOnlyIfItIsNoRollback` in internal/node. The leader's look at the identity was checked only with a script.

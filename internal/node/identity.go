@@ -41,7 +41,7 @@ var errMoved = fmt.Errorf("%w, or by a move to another bucket", errSuperseded)
 func (e *env) screenHead(v head.Version, err error) (head.Version, error) {
 	if err == nil && v.Moved != (head.Move{}) {
 		if loss := e.head.Load().Mark().Check(&v.Head); loss != nil { // it has been copied here, and the node must halt with its keys
-			return head.Version{}, loss
+			return head.Version{}, fmt.Errorf("%w. It is that of an original which `cairn adopt` has closed, so first turn off any job that still copies from there", loss)
 		}
 		e.end(errMoved)
 		return head.Version{}, identity.ErrMoved
@@ -130,9 +130,8 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 			return
 		}
 		switch id, err := identity.Read(ctx, p.archive, before.Head.Cluster); {
-		case errors.Is(err, identity.ErrMoved): // by an earlier release, which left the head open
-			// The closing of the last home may have been copied here.
-			if _, err := p.archive.CheckedHead(ctx, before.Head.Mark()); err == nil && id == p.identity {
+		case errors.Is(err, identity.ErrMoved) && id == p.identity: // by an earlier release, which left the head open
+			if _, err := p.archive.CheckedHead(ctx, before.Head.Mark()); err == nil {
 				p.end(errMoved)
 			}
 		case err == nil && id != 0 && id != p.identity:

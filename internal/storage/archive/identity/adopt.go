@@ -155,6 +155,7 @@ func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, erro
 	if scheme(url) != scheme(location(c.Archive)) || strings.Contains(url, "?") {
 		return nil, fmt.Errorf("the original, %q, is not in this store", url)
 	}
+	url = urlOf(url)
 	if _, parameters, has := strings.Cut(c.Options().URL, "?"); has {
 		url += "?" + parameters
 	}

@@ -4,13 +4,17 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
@@ -93,5 +97,49 @@ func TestACopyOfAClosedOriginalCanBeReadThoughItHasTheSameName(t *testing.T) {
 		if err := CheckOpen(t.Context(), a, &closed); !errors.Is(err, want) {
 			t.Errorf("at %s: got %v, and not %v", a.Options().URL, err, want)
 		}
+	}
+}
+
+// A job that still copies the original would put each of those objects over the new home's.
+func TestAdoptingAgainWritesNothingInAnOriginalThatIsClosed(t *testing.T) {
+	p := newHome(t).withCopies()
+	Must(adopt(p.open(besideURL), AdoptOptions{From: homeURL}))
+	p[homeURL] = meddled{p[homeURL], "", func() error { return errors.ErrUnsupported }}
+	if done, err := adopt(p.open(besideURL), AdoptOptions{From: homeURL}); err != nil || done.Closed == "" {
+		t.Errorf("got %+v, %v", done, err)
+	}
+}
+
+func TestOnlyTheClosingOfAnEarlierHomeIsMended(t *testing.T) {
+	for _, movedTo := range []string{besideURL, elsewhereURL} {
+		h := newHome(t)
+		p := h.withCopies()
+		Must(adopt(p.open(movedTo), AdoptOptions{From: homeURL}))
+		id := Must(Read(t.Context(), p.open(movedTo), homeCluster))
+		h.copyTo(p[movedTo].(*memory.Bucket), objname.Head)
+		h.check(Mend(t.Context(), p.open(movedTo), homeCluster, id))
+		p.requireOnlyHome(t, movedTo)
+		if l := p.ledger(t, movedTo); !l.IsHome() {
+			t.Errorf("the ledger is %+v", l)
+		}
+
+		h.copyTo(p[movedTo].(*memory.Bucket), "")
+		amend(p.open(homeURL), func(h *head.Head) { h.Moved = head.Move{} }) // as 13136ef0 leaves it
+		for url, id := range map[string]uint64{movedTo: id, homeURL: h.identity} {
+			if err := Mend(t.Context(), p.open(url), homeCluster, id); !errors.Is(err, ErrMoved) {
+				t.Errorf("at %s: %v", url, err)
+			}
+		}
+	}
+}
+
+func TestAnOriginalIsFoundThoughItsPathMustBeEscaped(t *testing.T) {
+	for _, url := range []string{"file:///data%0D/bucket", "file:///100%2541/bucket", "file:///disk%231/bucket"} {
+		h := &home{T: t}
+		h.store = h.newStore()
+		Must(bootstrap.Init(t.Context(), openAt(h.store, url), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1}))
+		p := places{url: h.store, "file:///copy": h.copyTo(h.newStore(), "")}
+		Must(adopt(p.open("file:///copy"), AdoptOptions{}))
+		p.requireOnlyHome(t, "file:///copy")
 	}
 }

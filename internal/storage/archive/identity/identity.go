@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
 
 // See head.Identity for how a copy is told. A prefix that was put back from a backup is a copy too.
@@ -48,6 +49,13 @@ func locationOf(bucketURL string) string {
 		return "" // no backend opens such a URL
 	}
 	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
+}
+
+// urlOf returns a URL whose location that is.
+func urlOf(location string) string {
+	scheme, rest, _ := strings.Cut(location, "://")
+	host, path, _ := strings.Cut(rest, "/")
+	return (&url.URL{Scheme: scheme, Host: host, Path: "/" + path}).String()
 }
 
 // Read returns the cluster's identity, which is 0 if it has never had one, or ErrCopy if the bucket is not its home.
@@ -97,6 +105,13 @@ func Ensure(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, er
 // An original that Adopt has closed stays closed.
 func Mend(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	s, err := readIdentity(ctx, a, cluster)
+	if s.MovedTo == location(a) && s.ID != id && s.head.Moved == (head.Move{}) {
+		// A job has copied the closing of the last home here, with its ledger. Its endpoints are not this home's.
+		if err := revisions.Reclaim(ctx, a, func(url string) bool { return locationOf(url) == s.MovedTo }); err != nil {
+			return err
+		}
+		return putIdentity(ctx, a, cluster, head.Identity{ID: id}, s)
+	}
 	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) || err == nil && s.ID == 0 {
 		return putIdentity(ctx, a, cluster, head.Identity{ID: id, Former: s.Former, Endpoints: s.Endpoints, Since: s.Since}, s)
 	}

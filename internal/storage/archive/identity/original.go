@@ -86,9 +86,13 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 	case theirs.Revision > ours.Revision || theirs.Index > ours.Index:
 		return "", fmt.Errorf("it has reached %v and the copy only %v, so %w", theirs, ours, ErrOriginalInUse)
 	}
-	check := o.checkNoBranch
-	if adopting {
-		check = o.compare
+	check := o.compare
+	if !adopting {
+		// A job that still copies o would take whatever is put there to the new home.
+		if closed, err := o.isWhollyClosed(ctx); closed || err != nil {
+			return location(o.Archive), err
+		}
+		check = o.checkNoBranch
 	}
 	if err := check(ctx, c); err != nil {
 		return "", err
@@ -107,6 +111,16 @@ func (o *original) closeFor(ctx context.Context, c *adoptee, adopting bool) (_ s
 		return "", err
 	}
 	return location(o.Archive), putRecord(ctx, o.Archive, closed.Cluster, record, o.identity)
+}
+
+// isWhollyClosed reports whether o has all that closeFor puts.
+func (o *original) isWhollyClosed(ctx context.Context) (bool, error) {
+	s := &o.identity
+	if o.head.Moved.To == "" || s.MovedTo == "" || s.closing.To != "" { // which is read only if the record is open
+		return false, nil
+	}
+	closing, err := readClosing(ctx, o.Archive, o.head.Cluster, s.ID)
+	return closing.To != "", err
 }
 
 // checkNoBranch is for a c that is a home already, and may have got further than o by other writes.
