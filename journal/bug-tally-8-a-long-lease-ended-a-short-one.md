@@ -1,4 +1,4 @@
-# tally-8: While nothing could commit, a long lease ends a short one of its stream (open)
+# tally-8: While nothing could commit, a long lease ended a short one of its stream
 
 **Found by** an independent check of the core, with real processes. 13136ef0 did the same.
 
@@ -6,13 +6,16 @@
 
 **Cause.** The long lease was idle, so its renewal waited for a commit, and was answered with what the log left it. Once that had run down there was no answer to give, and the stream's later renewals waited behind it.
 
-**Built, and not yet merged.** In `store.Deadlines`, an idle lease does not age while its renewal waits. If that entry survives, the lease is active and gets its TTL. If it is lost, the successor resumes the clock from before it. So what the lease had left at that entry stays true.
+**Fix.** In `store.Deadlines`, an idle lease does not age while its renewal waits. If that entry survives, the lease is active and gets its TTL. If it is lost, the successor resumes the clock from before it. So what the lease had left at that entry stays true.
 
 **Weighed.** To let later answers overtake: their order is promised, and proxies rely on it. To stop the leases' clock: etcd's client gives a lease up when no answer comes.
 
-**Even with that,** a stream would wait behind a lease that had under 3 s left when it was renewed, or that is idle and whose end waits for a commit.
+**Cost.** None is known.
 
-That change passed the test below and the model, but the simulation was not run on it. It also needs two tests changed, which a second reader must check: `expectTrue` gives a successor the old leader's clock,
-and `TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft` runs until its holder gives up.
+**Left.** A stream still waits behind a lease that had under 3 s left when it was renewed, or that is idle and whose end waits for a commit.
 
-**Test.** `TestALongLeaseEndsNoShortOneOfItsStreamWhileNothingCommits` in internal/server/etcdapi is marked.
+**Two tests changed,** and a second reader checked them. `expectTrue` gave a successor the old leader's clock, which no successor has. It now tries one at every entry that may be the last to survive, with that entry's clock.
+`TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft` ran until its holder gave up, which it no longer does, so it holds for a minute. That had made it less strict: it missed a promise of 1.5 s too much. So it now also compares each answer with what the lease had left, at ten phases of a second.
+The simulation's stories took any long enough promise for a confirmation, and so missed the planted mistake "inherited key leases go idle at once". They now count no pending answer.
+
+**Test.** `TestALongLeaseEndsNoShortOneOfItsStreamWhileNothingCommits` in internal/server/etcdapi failed before. The model in test/model has the pending answer's promise, and the simulation a planted mistake.

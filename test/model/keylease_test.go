@@ -73,6 +73,8 @@ func (r keyLeaseRules) renew(w *keyLeaseWorld, l *keyLeaseLeader, confirmed bool
 		l.deadline, l.idleAt = l.clock+keyLeaseTTL, l.clock+keyLeaseIdle
 		if confirmed && (l.last == 0 || r.answersUncommitted) {
 			w.promised = w.now + keyLeaseTTL
+		} else if pending := l.log[l.last]; confirmed && pending.expiry > pending.clock {
+			w.promised = max(w.promised, w.now+pending.expiry-pending.clock)
 		}
 	}
 }

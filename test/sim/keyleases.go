@@ -19,6 +19,7 @@ type keyLease struct {
 	granted  bool
 	toldGone bool
 	promised time.Duration
+	renewed  time.Duration // the same, by answers that were not pending
 	expired  time.Duration // when it did, or 0
 }
 
@@ -60,7 +61,7 @@ func (p *process) grantKeyLeaseOf(ttl, timeout time.Duration) *keyLease {
 	grant := store.Command{Kind: store.KindGrant, Lease: l.id, TTL: int64(ttl / second)}
 	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(v store.Result, err error) {
 		if err == nil && v.Refusal == store.Accepted {
-			w.promise(l, began, ttl)
+			w.promiseWhole(l, began, ttl)
 		}
 	})
 	return l
@@ -92,7 +93,7 @@ func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
 		case r.TTL != 0 && goneBefore:
 			w.fail("%v renews key lease %d, which a client was told is gone", p.self, l.id)
 		case r.TTL != 0:
-			w.promise(l, began, l.ttl+l.margin)
+			w.promiseWhole(l, began, l.ttl+l.margin)
 		case confirmedBefore && l.alive:
 			w.fail("%v is told that key lease %d is gone, and it is not", p.self, l.id)
 		case confirmedBefore:
@@ -105,6 +106,12 @@ func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
 func (w *world) promise(l *keyLease, sent, lasts time.Duration) {
 	l.promised = max(l.promised, sent+w.shortest(lasts))
 	w.checkNotEarly(l)
+}
+
+// promiseWhole is promise for an answer that is not pending.
+func (w *world) promiseWhole(l *keyLease, sent, lasts time.Duration) {
+	l.renewed = max(l.renewed, sent+w.shortest(lasts))
+	w.promise(l, sent, lasts)
 }
 
 // endedKeyLease follows the key leases through e, the newest entry of the

@@ -22,7 +22,7 @@ func (w *world) keepRenewing(at *node, l *keyLease, d time.Duration) {
 		sent := w.now
 		at.process.renewKeyLease(l, ages)
 		w.runFor(500 * ms)
-		w.expect(l.promised >= sent+l.ttl, "the renewal is confirmed")
+		w.expect(l.renewed >= sent+l.ttl, "the renewal is confirmed")
 	}
 }
 

@@ -116,7 +116,7 @@ func TestAFollowerThatIsFarBehindRenewsKeyLeasesPromptly(t *testing.T) {
 				follower.process.renewKeyLease(l, ages)
 			}
 			w.runFor(200 * ms)
-			w.expect(round < 60 || l.promised > w.now+second, "each renewal is confirmed before the next is due")
+			w.expect(round < 60 || l.renewed > w.now+second, "each renewal is confirmed before the next is due")
 		}
 		_, known := follower.process.shown.Lease(l.id)
 		w.expect(!known, "the follower is still behind the grant")

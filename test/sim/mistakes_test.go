@@ -372,6 +372,8 @@ var mistakes = []mistake{
 		{"kv/store/lease.go", "found && !l.Active", "found"}}},
 	{name: "an idle key lease is renewed before its entry commits", story: "TestTheRenewalOfAnIdleKeyLease", edits: []edit{
 		{"kv/store/deadlines.go", "ds.uncommitted[0].awaits <= committed.position.Index", "true"}}},
+	{name: "a renewal that waits for a commit promises the whole TTL", story: "TestTheRenewalOfAnIdleKeyLease", edits: []edit{
+		{"kv/store/deadlines.go", "min(l.Expiry-now.Clock, l.TTL*1000)", "l.TTL * 1000"}}},
 	{name: "a key lease is gone before its end commits", story: "TestAKeyLeaseIsNotGone", edits: []edit{
 		{"kv/store/deadlines.go", "TTL: l.TTL, Expiry: l.Expiry, Pending: alive", ""}}},
 	{name: "a deposed leader renews key leases", story: "TestADeposedLeaderRenewsNoKeyLease", edits: []edit{

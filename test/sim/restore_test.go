@@ -120,7 +120,7 @@ func TestAFollowerRenewsKeyLeasesWhileItRestores(t *testing.T) {
 		away.renewKeyLease(l, ages)
 		w.runFor(second)
 		w.expect(away.replica.Status().Restoring, "it is still restoring")
-		w.expect(l.promised > before, "the renewal is confirmed")
+		w.expect(l.renewed > before, "the renewal is confirmed")
 	})
 }
 

@@ -21,6 +21,9 @@ import (
 //     gains from one failover, and not from the next.
 //
 // By 2, a successor finds the lease active, or made idle by a later entry. By 4 or 3, it expires nothing early.
+//
+// An idle lease does not age while its renewal waits for a commit. If that entry survives, the lease is active.
+// If it is lost, so are all later ones, and the successor resumes the clock from before it.
 
 // LeaseMarginMillisMax bounds a Command's Margin, since a successor must allow for it unseen.
 const LeaseMarginMillisMax = 2500
@@ -65,6 +68,7 @@ type deadline struct {
 	awaits       entry.Index // that entry, and then 0
 	margin       int64
 	loggedExpiry int64 // holds even if that entry is lost; 0 for a grant
+	loggedLeft   int64 // what that left the lease at that entry, up to its TTL
 }
 
 func (d *deadline) extend(clock, margin int64) {
@@ -157,10 +161,14 @@ func (ds *Deadlines) renewLease(newest *State, l Lease, margin int64, now entry.
 		heap.Push(&ds.timers, d)
 	default:
 		d, l.Active = ds.activate(newest, l, margin), true
+		d.loggedLeft = min(l.Expiry-now.Clock, l.TTL*1000)
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
 	}
 	if d.awaits != 0 {
-		return LeaseResult{TTL: l.TTL, Expiry: d.loggedExpiry, Pending: true}
+		if d.loggedLeft > 0 {
+			d.expiry = max(d.expiry, now.Clock+d.loggedLeft)
+		}
+		return LeaseResult{TTL: l.TTL, Expiry: d.expiry, Pending: true}
 	}
 	d.extend(now.Clock, margin)
 	return LeaseResult{TTL: l.TTL}

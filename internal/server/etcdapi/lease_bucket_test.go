@@ -33,6 +33,7 @@ type busyBucket struct {
 	mu         sync.Mutex // guards the rest
 	put        time.Duration
 	newest     *store.State
+	waiting    []*store.State // after each entry that has yet to commit
 	deadlines  *store.Deadlines
 	last       chan struct{} // is closed once the last entry is committed
 	repliesAt  time.Time     // none arrives sooner
@@ -97,7 +98,7 @@ func (b *busyBucket) append(body *entry.Body) {
 	state, record := b.newest.Apply(entry.Next(b.newest.Position(), 1, b.stamp(), *body))
 	decided := b.now()
 	takes, before, committed := b.puts*b.put-decided%b.put, b.last, make(chan struct{})
-	b.newest, b.last = state, committed
+	b.newest, b.last, b.waiting = state, committed, append(b.waiting, state)
 	b.tasks.Go(func() {
 		defer close(committed)
 		_ = wait.Sleep(b.t.Context(), takes)
@@ -105,18 +106,25 @@ func (b *busyBucket) append(body *entry.Body) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.History.Publish(state, record)
-		b.commitTook = b.now() - decided
+		b.commitTook, b.waiting = b.now()-decided, b.waiting[1:]
 	})
 }
 
 // expectTrue checks a TTL that has just been received, for a lease that nobody revokes. It must
-// hold at the leader, and at a successor that has only what is committed.
+// hold at the leader, and at a successor whose log and clock go on from any entry that may be the last to survive.
 func (b *busyBucket) expectTrue(id, ttl int64) {
 	b.t.Helper()
-	ask, committed := store.Proposal{Command: store.Command{Kind: store.KindClock, Lease: id}}, b.History.Current()
+	ask := store.Proposal{Command: store.Command{Kind: store.KindClock, Lease: id}}
+	b.mu.Lock()
+	survivors := append([]*store.State{b.History.Current()}, b.waiting...)
+	b.mu.Unlock()
 	leader, _, _ := b.decide(ask)
-	successor, _ := store.NewDeadlines(leader.Clock).Decide(committed, committed, store.Quota{}, new(store.Operands), ask, b.stamp())
-	if left := min(leader.Leases[0].Expiry, successor.Leases[0].Expiry) - leader.Clock; ttl > 0 && left < ttl*1000 {
+	left := leader.Leases[0].Expiry - leader.Clock
+	for _, last := range survivors {
+		successor, _ := store.NewDeadlines(last.Stamp().Clock).Decide(last, last, store.Quota{}, new(store.Operands), ask, last.Stamp())
+		left = min(left, successor.Leases[0].Expiry-successor.Clock)
+	}
+	if ttl > 0 && left < ttl*1000 {
 		b.t.Errorf("a holder was told of %d s, and has %d ms", ttl, left)
 	}
 }

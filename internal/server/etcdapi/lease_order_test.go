@@ -5,12 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALongLeaseEndsNoShortOneOfItsStreamWhileNothingCommits(t *testing.T) {
-	known.Bug(t, "tally-8", "has given up its lease")
 	synctest.Test(t, func(t *testing.T) {
 		var holders sync.WaitGroup
 		b := newBusyBucket(t)

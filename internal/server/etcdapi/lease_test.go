@@ -207,21 +207,30 @@ func TestARenewalIsToldItsFullTTLThoughCommitsAreSlow(t *testing.T) {
 
 // The lease has gone idle, so its renewal needs an entry.
 func TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := serveSlowly(t)
-		c := n.client()
-		id := must(c.Grant(t.Context(), 20)).ID
-		time.Sleep(12 * time.Second)
-		n.slowTo(time.Hour)
-		answered := false
-		for answer := range must(c.KeepAlive(t.Context(), id)) {
-			answered = true
-			n.expectTrue(int64(id), answer.TTL)
-		}
-		if !answered {
-			t.Error("it was never answered")
-		}
-	})
+	for phase := range time.Duration(10) { // a TTL is rounded to seconds
+		synctest.Test(t, func(t *testing.T) {
+			n := serveSlowly(t)
+			c := n.client()
+			id := must(c.Grant(t.Context(), 20)).ID
+			time.Sleep(12*time.Second + phase*100*time.Millisecond)
+			n.slowTo(time.Hour)
+			before, _, _ := n.decide(store.Proposal{Command: store.Command{Kind: store.KindClock, Lease: int64(id)}})
+			n.expectTrue(int64(id), must(c.KeepAliveOnce(t.Context(), id)).TTL)
+			holding, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			answered := false
+			for answer := range must(c.KeepAlive(holding, id)) {
+				answered = true
+				if left := before.Leases[0].Expiry - before.Clock; answer.TTL*1000 > left {
+					t.Errorf("its holder was told of %d s, and had %d ms", answer.TTL, left)
+				}
+				n.expectTrue(int64(id), answer.TTL)
+			}
+			if !answered {
+				t.Error("it was never answered")
+			}
+		})
+	}
 }
 
 // Answers go in order, so the short lease's wait behind those that depend on a commit.
