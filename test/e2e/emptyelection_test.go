@@ -12,11 +12,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAnObserverOfAnEmptyElectionThatMovesInAnOutageHearsOfItsWinner(t *testing.T) {
-	known.SlowBug(t, "paths-3", "heard of the winner only once the bucket was back")
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--memory-bytes", "512MiB"}})
 	leader, err := c.Leader(ctx)
 	must(t, err)

@@ -148,7 +148,8 @@ func ResumptionOf(request proto.Message) Resumption {
 // response that its caller has had. The stream then begins with the winner as of that.
 const ObservedKey = "cairn-observed"
 
-// Nobody, as another value of ObservedKey, asks for a response without a key whenever there is no winner. It gives a revision to resume from.
+// Nobody, as another value of ObservedKey, asks for a response without a key whenever there is no winner, and now and then
+// while nothing changes. Such a response only gives a revision to resume from.
 const Nobody = "nobody"
 
 // ObservesNobody reports whether the caller of an incoming stream has asked for that.

@@ -156,7 +156,17 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 		if err != nil {
 			return err
 		}
-		winner := elected.Kv.GetKey()
+		winner, told := elected.Kv.GetKey(), elected.Header.Revision
+		var progress func(int64) error
+		if extension.ObservesNobody(ctx) {
+			progress = func(revision int64) error {
+				if revision <= told {
+					return nil
+				}
+				told = revision
+				return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(told)})
+			}
+		}
 		heard = 0 // for a watch that compaction overtakes
 		err = q.watchEvents(ctx, []watch.Request{{Range: q.keys, Start: elected.Header.Revision + 1}}, func(e *mvccpb.Event) error {
 			switch {
@@ -166,9 +176,9 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 				heard = e.Kv.ModRevision
 				return errLookAgain
 			}
-			winner = e.Kv.Key
-			return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(e.Kv.ModRevision), Kv: e.Kv})
-		})
+			winner, told = e.Kv.Key, e.Kv.ModRevision
+			return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(told), Kv: e.Kv})
+		}, progress)
 		if err != nil {
 			return err
 		}

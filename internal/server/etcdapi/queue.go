@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,6 +35,10 @@ const withdrawTimeout = 3 * time.Second
 // quickJoin is how long the read and the write that join a queue may take, and still stand in for
 // a read after them. The answer is linearizable either way, but a slow one is more likely to be outdated.
 const quickJoin = 20 * time.Millisecond
+
+// progressInterval is how often an observer that can resume is told how far it has come. It
+// bounds what the next node must replay, which needs the bucket once it has left the memory.
+const progressInterval = 2 * time.Second
 
 var errPlaceContested = requestid.Refused(codes.Unavailable, errors.New("another call with this lease changed its key meanwhile"))
 
@@ -263,7 +268,7 @@ func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.R
 		gone := func(key []byte) watch.Request {
 			return watch.Request{Range: entry.RangeOf(key, nil), Start: state.Revision() + 1, NoPut: true}
 		}
-		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
+		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -295,8 +300,8 @@ func (q lockQueue) best(ctx context.Context, state *store.State, beats func(kv, 
 var errLookAgain = errors.New("the queue must be read again")
 
 // watchEvents hands each event of some watches to f. It returns nil once f says errLookAgain,
-// or compaction overtakes one of them.
-func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error) error {
+// or compaction overtakes one of them. progress, unless it is nil, now and then gets a revision through which f has had them all.
+func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error, progress func(int64) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
@@ -311,6 +316,15 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 			return err
 		}
 	}
+	if progress != nil {
+		var asking sync.WaitGroup
+		defer func() { cancel(nil); asking.Wait() }()
+		asking.Go(func() {
+			for wait.Sleep(ctx, progressInterval) == nil {
+				_ = stream.RequestProgress(ctx) // fails only if ctx ends
+			}
+		})
+	}
 	call := grpcserver.CallOf(ctx)
 	call.Keep(nil) // the wait may be long, and needs no room
 	err := stream.Send(ctx, func(r *watch.Response) error {
@@ -323,6 +337,9 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 		}
 		if _, refusal := q.checkAccess(ctx, q.history.Current(), mayRead(q.keys.Start, q.keys.End)); refusal != auth.Allowed {
 			return errNotPermitted(refusal)
+		}
+		if r.ID == watch.NoID && progress != nil {
+			return progress(r.Revision)
 		}
 		encoded, _, _ := stream.AppendEvents(ctx, nil, r.Events) // all of them, as they have no previous values
 		for _, event := range encoded {
