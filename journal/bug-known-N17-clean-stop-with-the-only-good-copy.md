@@ -26,7 +26,7 @@ The node then restored, led, and took a snapshot. Each case killed three real no
 | the leader's disk is lost too | failed | failed twice |
 
 The files took about 1% of the chunks' size with values of 8 KB, and all of it with values of 40 bytes.
-[The second attempt](bug-known-N17-kept-keys.patch) thus works if the leader's disk survives, but it is not fit to keep. Every upload waits for a sync of the leader's disk, so a disk that hangs would stop the flushes.
+The second attempt thus works if the leader's disk survives, but it is not fit to keep. Every upload waits for a sync of the leader's disk, so a disk that hangs would stop the flushes.
 And nothing deletes the files, when the log needs the room or a key is retired. To finish it is left to try. To cover a lost disk too, a follower would have to hold its log until it had those files.
 
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.
