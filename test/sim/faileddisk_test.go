@@ -3,25 +3,59 @@ package sim
 import (
 	"testing"
 
-	"github.com/cairn-kv/cairn/test/known"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 func TestWritesGoOnThoughTheLeadersDiskFailsInAnOutage(t *testing.T) {
-	known.Bug(t, "tally-6", "does not serve")
-	tellOfADiskThatFailsInAnOutage(t, (*world).holder)
+	for name, mishap := range map[string]fault{"errors": failingDisk, "no room": shrunkDisk, "hang": longHang} {
+		for _, setting := range []protocol.Succession{auto, always} {
+			t.Run(name+" "+setting.String(), func(t *testing.T) { tellOfADiskThatFailsInAnOutage(t, (*world).holder, mishap, setting) })
+		}
+	}
 }
 
 func TestWritesGoOnThoughAFollowersDiskFailsInAnOutage(t *testing.T) {
-	tellOfADiskThatFailsInAnOutage(t, (*world).follower)
+	tellOfADiskThatFailsInAnOutage(t, (*world).follower, failingDisk, always)
 }
 
-func tellOfADiskThatFailsInAnOutage(t *testing.T, whose func(*world) *node) {
-	tellOfHeirs(t, spillPlan(3), always, func(w *world) {
-		n, heal := whose(w), bucketOutage(w, nil)
-		n.diskFails = true
+func shrunkDisk(w *world, n *node) func() {
+	n.resizeDisk(n.disk.UsedBytes() + w.diskReserveBytes + 100<<10)
+	return func() { n.resizeDisk(0) }
+}
+
+func longHang(w *world, n *node) func() {
+	n.diskHangs = w.now + 40*second
+	return func() {}
+}
+
+func tellOfADiskThatFailsInAnOutage(t *testing.T, whose func(*world) *node, mishap fault, setting protocol.Succession) {
+	tellOfHeirs(t, spillPlan(3), setting, func(w *world) {
+		n := whose(w)
+		heal := both(bucketOutage(w, nil), mishap(w, n))
 		w.runFor(20 * second)
 		w.awaitService(10*second, w.others(n)...)
-		n.diskFails = false
+		heal()
+	})
+}
+
+func TestTheTurnDoesNotGoRoundWhileAllTheDisksFill(t *testing.T) {
+	tellOfHeirs(t, spillPlan(3), always, func(w *world) {
+		heal := bucketOutage(w, nil)
+		for _, n := range w.nodes {
+			heal = both(heal, shrunkDisk(w, n))
+		}
+		w.runFor(30 * second)
+		w.expect(w.turn <= w.head.Epoch+3, "the turn has passed once at most")
+		w.requireReads()
+		heal()
+	})
+}
+
+func TestALeaderWhoseDiskFailsInAnOutageStaysIfItCanHaveNoHeir(t *testing.T) {
+	tellWithOutageLease(t, spillPlan(3), func(w *world) {
+		heal := both(bucketOutage(w, nil), failingDisk(w, w.holder()))
+		w.runFor(20 * second)
+		w.requireReads()
 		heal()
 	})
 }

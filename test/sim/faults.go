@@ -44,6 +44,7 @@ type faults struct {
 	// but must still not go on without a confirmed write.
 	reckless bool
 	active   []*func()
+	trap     [moments]func(*node) // that a story has set
 }
 
 // wreak has faults strike for a while, and then ends them all.
@@ -103,6 +104,10 @@ func (w *world) strike(n *node) {
 }
 
 func (w *world) moment(m moment, n *node) {
+	if spring := w.trap[m]; spring != nil {
+		w.trap[m] = nil
+		spring(n)
+	}
 	if len(w.kinds) > 0 && w.chance(w.ambush[m]) {
 		if w.chance(0.25) {
 			n = pick(w.dice, w.nodes...)

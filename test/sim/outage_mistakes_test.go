@@ -20,7 +20,15 @@ var outageMistakes = []mistake{
 		{"replication/protocol/lease.go", "l != nil && l.leased() &&", "l != nil && l.mayCommit() &&"},
 		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "m.now + permitLength"}}},
 	{name: "one seal deposes a leader in an outage", story: "TestOneSealDoesNotDeposeALeaderInAnOutage", edits: []edit{
-		{"replication/protocol/stepdown.go", " && !l.outlastsSeal()", ""}}},
+		{"replication/protocol/seal.go", "return l.passed(l.sealTrial, true)", "return true"}}},
+	{name: "a pause of all links counts against the leader", story: "TestNobodySealsWhenAllLinksPause", edits: []edit{
+		{"replication/protocol/liveness.go", "p.pulsing = true", ""}}},
+	{name: "a leader waits for the bucket though only a sealer reaches it", story: "TestALeaderThatTakesNoWritesGivesWayToASealer", edits: []edit{
+		{"replication/protocol/seal.go", "0, true, r.ReachesBucket", "0, true, false"}}},
+	{name: "a leader with a failed disk gives way though the line is shut", story: "TestALeaderWhoseDiskFailsInAnOutageStays", edits: []edit{
+		{"replication/protocol/stepdown.go", "!stuck || !l.heirMayFollow()", "!stuck"}}},
+	{name: "the turn is passed to a voter that has no room either", story: "TestTheTurnDoesNotGoRound", edits: []edit{
+		{"replication/protocol/stepdown.go", " || p.ack.DiskFull", ""}}},
 	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
 		{"replication/protocol/outage.go", "return 10", "return 3"}}},
 	{name: "a voter is dropped in an outage, before the lease lapses", story: "TestAFollowerThatStallsAsAnOutageBegins", edits: []edit{

@@ -55,7 +55,7 @@ var successionMistakes = []mistake{
 	{name: "a voter forgets the outage lease at an heir's first word", story: "TestTheOutageLeaseOutlastsAnHeir", edits: []edit{
 		{"replication/protocol/heir.go", "line.Until == 0", "false"}}},
 	{name: "a bound leader leaves a sealed voter out until the bucket is back", story: "TestAVoterThatSealedForAnHeirWho", edits: []edit{
-		{"replication/protocol/outage.go", "l.succession.shutProbe == 0", "false"}}},
+		{"replication/protocol/seal.go", ", l.heirMayFollow():", ":"}}},
 	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
 		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}, noRehearsal}},
 	{name: "a bound leader sets out to change its voters as an outage begins", story: "TestAVoterThatDiesEarly", edits: []edit{

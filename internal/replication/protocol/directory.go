@@ -41,6 +41,7 @@ type peer struct {
 	record  head.Node
 
 	aliveUntil MonoTime // 0 until it has given a sign of life
+	pulsing    bool     // its transport has sent a heartbeat since the links last came back
 
 	stance      LeaderStatus
 	stanceUntil MonoTime

@@ -23,6 +23,7 @@ type leaderless struct {
 	yieldUntil        MonoTime    // and until when it stands back
 	attempt           *attempt
 	save              *logSave
+	trials            trials // for a leader whose epoch this node has sealed
 }
 
 func (m *Machine) lostLeader() bool {

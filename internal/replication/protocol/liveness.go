@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A node can fail in two ways, and each has its own timeout.
 //
@@ -17,6 +20,7 @@ import "time"
 func (m *Machine) PeerAlive(name string) {
 	if p := m.find(name); p != nil {
 		m.noteAlive(p)
+		p.pulsing = true
 	}
 }
 
@@ -47,7 +51,15 @@ func (m *Machine) PeerSending(name string) {
 	}
 }
 
-func (m *Machine) noteAlive(p *peer) { p.aliveUntil = m.now + m.LeaderTimeout }
+// noteAlive gives a silent leader its time again if all the others were silent too. The fault may then have been
+// the network's, and its links do not all come back in the same instant.
+func (m *Machine) noteAlive(p *peer) {
+	heard := func(q *peer) bool { return m.now < q.aliveUntil }
+	if v := m.vacancy; v != nil && p.pulsing && !slices.ContainsFunc(m.peers, heard) && !m.holderGone() {
+		v.yieldUntil, p.pulsing = max(v.yieldUntil, m.now+min(m.LeaderTimeout, m.commonSilence)), false
+	}
+	p.aliveUntil = m.now + m.LeaderTimeout
+}
 
 // silent reports whether p has stopped giving signs of life.
 func (m *Machine) silent(p *peer) bool { return p != nil && p.aliveUntil != 0 && m.now >= p.aliveUntil }

@@ -98,6 +98,8 @@ type AppendReject struct {
 	Epoch  entry.Epoch // the highest that the sender has seen
 	Sealed bool        // it has sealed that one too
 	Line   uint64      // as in a LeaderStatus
+
+	ReachesBucket bool // as in an Ack
 }
 
 // A LeaderStatus is what a node that has lost the leader keeps telling the others. One

@@ -86,26 +86,13 @@ func (l *leader) keepsVoters() bool {
 	return out && !l.draining && l.outageLeaseLeft() > 0 && l.quorumActiveIn(l.head.Voters)
 }
 
-// outlastsSeal reports whether a leader that has met a seal should stay for now. Stepping down
-// brings the sealed node back only if the bucket takes the put for the next epoch. In an
-// outage it would instead end the writes that the other voters can still confirm.
-func (l *leader) outlastsSeal() bool {
-	if l.bound() && l.succession.excludes {
-		return true // that node would refuse an heir too, so the line is shut first
-	}
-	if l.bound() && l.succession.shutProbe == 0 && l.lineObstacle() == "" {
-		return false // an heir needs no put
-	}
-	return l.outageLeaseLeft() > 0 && l.renewedAt() < l.sealMet && l.putsFail()
-}
-
 // bucketTrials returns how many puts in a row a follower must land, while its leader
 // cannot, to show that the trouble is the leader's and not the bucket's.
 //
 // While the leader takes writes nobody waits for the answer, and a wrong one is costly: if the
 // bucket was back only for a moment, the handover leaves the cluster without a leader.
-func (m *Machine) bucketTrials(s *follower) uint64 {
-	if m.head.Keep.OutageLease > 0 && len(m.head.Voters) > 0 && s.accepting {
+func (m *Machine) bucketTrials(accepting bool) uint64 {
+	if m.head.Keep.OutageLease > 0 && len(m.head.Voters) > 0 && accepting {
 		return 10
 	}
 	return 3

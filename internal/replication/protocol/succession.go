@@ -108,6 +108,11 @@ func (l *leader) awaitsHeir() bool {
 	return l.bound() && l.sealMet != 0 && l.succession.shutProbe == 0 && !l.succession.excludes
 }
 
+// heirMayFollow reports whether this leader could step down without need of the bucket.
+func (l *leader) heirMayFollow() bool {
+	return l.bound() && l.succession.shutProbe == 0 && !l.succession.excludes && l.lineObstacle() == ""
+}
+
 // lineObstacle says what keeps the line shut whatever the state of the bucket, or returns "".
 func (l *leader) lineObstacle() string {
 	h := &l.head
