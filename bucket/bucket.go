@@ -99,6 +99,23 @@ func CheckGuard(ctx context.Context) error {
 	return nil
 }
 
+// HasGuard reports whether ctx has a guard, as only a leader's does.
+func HasGuard(ctx context.Context) bool { return ctx.Value(guardKey{}) != nil }
+
+type landmarkKey struct{}
+
+// WithLandmark returns a context under which a put is of use only beside the object of that name. A backend whose
+// contents can be exchanged for a moment, as a directory's are when its disk is unmounted, fails the put if that is missing.
+func WithLandmark(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, landmarkKey{}, name)
+}
+
+// Landmark returns the name of ctx's landmark, or "".
+func Landmark(ctx context.Context) string {
+	name, _ := ctx.Value(landmarkKey{}).(string)
+	return name
+}
+
 type bufferKey struct{}
 
 // WithBuffer returns a context under which a get may use buffer's memory for

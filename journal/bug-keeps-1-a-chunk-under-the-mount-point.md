@@ -7,12 +7,13 @@ An exchange of two directories stood in for the mount, and was timed on purpose:
 
 **Cause.** `prepare` in bucket/file/write.go made the bucket's directory again for any put, even in a process that had used the bucket. A node that is killed before it notices the damage saves nothing, which is N17.
 
-**Fix.** Only a process's first put makes the directory. Later ones fail with `ErrNoBucket` if it has gone, or if another with no objects has taken its place, as when the bucket is the mount point itself.
-That is checked again under the lock, just before the rename.
+**Fix.** A leader's puts of data fail with `ErrNoBucket` unless the directory has a `head`. That is checked again under the lock, just before the rename. It also covers a bucket that is the mount point itself.
 
-**Weighed.** To refuse any other device or inode would refuse a disk that comes back as another device, and a directory that is put back from a copy.
-So an old copy of the bucket that was left under the mount point still takes puts: it looks just like the latter.
+**Tried, and undone.** The store remembered its directory, and refused every put if that had gone, or an empty one had taken its place. That ended this story.
+But a node whose whole directory was deleted could then not save its log, and `cairn recover` found no cluster, where it had kept every write of a small store.
 
-**Cost.** Two calls of `stat` for each put. Nodes whose whole directory was deleted no longer make it again.
+**Left.** An old copy of the bucket that was left under the mount point still takes puts. It looks like a directory that was put back, or a disk that has come back as another device.
 
-**Test.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file, and `TestPutsGoOnInADirectoryThatWasPutBackFromACopyOrEmptied` for the honest cases.
+**Cost.** Two calls of `stat` for each such put.
+
+**Tests.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file, and `TestADirectoryWithoutAHeadTakesASavedLogButNoLeadersChunk` in internal/storage/archive.

@@ -25,7 +25,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,7 +41,6 @@ type store struct {
 	syncFile func(*os.File) error
 	turn     chan struct{} // is full while a call holds the lock or polls it, so that the others queue
 	tidied   sync.Once
-	used     atomic.Pointer[fs.FileInfo] // the directory that the last put found at root
 }
 
 // URL returns the URL of the bucket in a directory.
@@ -145,7 +143,7 @@ func (s *store) walk(ctx context.Context, list []bucket.Object, folder, prefix s
 	}
 	for _, file := range files {
 		name := folder + file.Name()
-		if !strings.HasPrefix(name, prefix) || isHidden(name) {
+		if !strings.HasPrefix(name, prefix) || strings.HasPrefix(name, draftPrefix) || name == "lost+found" {
 			continue
 		}
 		// A symbolic link counts as what it leads to, as it does for a get.
@@ -217,9 +215,6 @@ func (s *store) syncDir(dir string) error {
 	}
 	return nil
 }
-
-// isHidden reports whether a file is no object, and holds none.
-func isHidden(name string) bool { return strings.HasPrefix(name, draftPrefix) || name == "lost+found" }
 
 func checkName(name string) error {
 	if !fs.ValidPath(name) || name == "." || strings.HasPrefix(name, draftPrefix) {

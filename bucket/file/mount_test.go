@@ -18,22 +18,12 @@ func TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway(t *testing.T) {
 		must(b.Put(ctx, "head", nil, bucket.Condition{}))
 
 		must(0, errors.Join(os.Rename(mount, away), os.Mkdir(mount, 0o700)))
-		_, refusal := b.Put(ctx, "chunks/1", nil, bucket.Condition{})
+		_, refusal := b.Put(bucket.WithLandmark(ctx, "head"), "chunks/1", nil, bucket.Condition{})
 		must(0, errors.Join(os.Rename(mount, hidden), os.Rename(away, mount)))
 
 		if left := must(os.ReadDir(hidden)); !errors.Is(refusal, bucket.ErrNoBucket) || len(left) > 0 {
 			t.Errorf("a put in mnt%s gave %v, and left %v under the mount point", below, refusal, left)
 		}
-		must(b.Put(ctx, "chunks/1", nil, bucket.Condition{}))
+		must(b.Put(bucket.WithLandmark(ctx, "head"), "chunks/1", nil, bucket.Condition{}))
 	}
-}
-
-func TestPutsGoOnInADirectoryThatWasPutBackFromACopyOrEmptied(t *testing.T) {
-	root, ctx := t.TempDir()+"/bucket", t.Context()
-	b := open(root)
-	must(b.Put(ctx, "a", nil, bucket.Condition{}))
-	must(0, errors.Join(os.Rename(root, root+".old"), os.CopyFS(root, os.DirFS(root+".old"))))
-	must(b.Put(ctx, "a", nil, bucket.Condition{}))
-	must(0, b.Delete(ctx, "a"))
-	must(b.Put(ctx, "a", nil, bucket.Condition{}))
 }

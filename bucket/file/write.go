@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -50,9 +48,6 @@ func (s *store) put(ctx context.Context, name string, data []byte, cond bucket.C
 	tag, err := s.fill(draft, name, data)
 	if err = errors.Join(err, draft.Close()); err == nil {
 		err = s.change(ctx, name, cond, func(target string) error {
-			if err := s.checkRoot(); err != nil {
-				return err
-			}
 			if err := s.makeDir(filepath.Dir(target)); err != nil {
 				return err
 			}
@@ -122,7 +117,7 @@ func (s *store) change(ctx context.Context, name string, cond bucket.Condition, 
 }
 
 func (s *store) mayChange(ctx context.Context, name string, cond bucket.Condition) error {
-	if err := errors.Join(ctx.Err(), checkName(name), bucket.CheckGuard(ctx)); err != nil || cond == (bucket.Condition{}) {
+	if err := errors.Join(ctx.Err(), checkName(name), bucket.CheckGuard(ctx), s.checkLandmark(ctx)); err != nil || cond == (bucket.Condition{}) {
 		return err
 	}
 	var current string
@@ -135,6 +130,19 @@ func (s *store) mayChange(ctx context.Context, name string, cond bucket.Conditio
 		return bucket.ErrConditionFailed
 	}
 	return nil
+}
+
+// checkLandmark keeps a put from landing under a mount point, where it would be hidden once the disk is back.
+func (s *store) checkLandmark(ctx context.Context) error {
+	name := bucket.Landmark(ctx)
+	if name == "" {
+		return nil
+	}
+	_, err := os.Stat(s.path(name))
+	if isMissing(err) {
+		return fmt.Errorf("%w: %s is missing, so its disk may not be mounted", bucket.ErrNoBucket, s.path(name))
+	}
+	return err
 }
 
 // lock takes the lock in one of flock's modes. The kernel frees it if the process dies.
@@ -168,30 +176,8 @@ func (s *store) lock(ctx context.Context, mode int) (unlock func(), err error) {
 	}
 }
 
-// checkRoot fails if the directory of the earlier puts has gone, or an empty one has taken its place. That is how an
-// unmounted disk looks, and what was put now would be hidden once it is back. Any directory with objects will do,
-// since the disk may come back as another device, or be put back from a copy.
-func (s *store) checkRoot() error {
-	now, err := os.Stat(s.root)
-	if used := s.used.Load(); err == nil && used != nil && !os.SameFile(*used, now) {
-		var files []fs.DirEntry
-		if files, err = os.ReadDir(s.root); err == nil && !slices.ContainsFunc(files, func(f fs.DirEntry) bool { return !isHidden(f.Name()) }) {
-			err = fs.ErrNotExist
-		}
-	}
-	if isMissing(err) {
-		return fmt.Errorf("%w: the directory that was at %s has gone, so its disk may not be mounted", bucket.ErrNoBucket, s.root)
-	} else if err == nil {
-		s.used.Store(&now)
-	}
-	return err
-}
-
-// prepare makes the directory for the first put, and once clears it of what dead processes have left.
+// prepare makes the directory, and once clears it of what dead processes have left.
 func (s *store) prepare() error {
-	if s.used.Load() != nil {
-		return s.checkRoot()
-	}
 	if err := s.makeDir(s.root); err != nil {
 		return s.absence(err)
 	}

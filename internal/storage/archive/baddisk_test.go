@@ -13,6 +13,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/file"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -134,5 +136,18 @@ func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
 	Must(l.Archive.ChunkRecords(l.Ctx, Must(l.Archive.PutSpilled(l.Ctx, 1, c.After, c)), 0))
 	if l.ReopenSpill(disk); len(l.Archive.Spilled().Chunks) != 5 {
 		t.Error("the next process finds", l.Archive.Spilled().Chunks)
+	}
+}
+
+func TestADirectoryWithoutAHeadTakesASavedLogButNoLeadersChunk(t *testing.T) {
+	l := NewLeader(t, Small, Policy{})
+	l.Run(1, 4)
+	a := New(Must(file.Open(l.Ctx, Must(file.URL(t.TempDir()+"/bucket")))), l.Opts)
+	leading := bucket.WithGuard(l.Ctx, func() error { return nil })
+	if _, err := a.PutChunk(leading, l.Latest.Cluster, l.Latest.Epoch, entry.Origin, l.Records); !errors.Is(err, bucket.ErrNoBucket) {
+		t.Error("the put of a chunk gave", err)
+	}
+	if err := a.SaveLog(l.Ctx, head.SavedLog{Node: "a", Seen: l.Latest.Mark(), Base: l.Latest.Tip, Last: l.Latest.Tip}, nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -85,6 +85,10 @@ func (u *uploads) areAllUnder(id crypt.ID) bool {
 
 // putObject makes one attempt to upload an object.
 func (a *Archive) putObject(ctx context.Context, name string, data []byte, condition bucket.Condition) (err error) {
+	// A head is going to name what a leader puts. What a node saves for a recovery must land even where there is none.
+	if bucket.HasGuard(ctx) {
+		ctx = bucket.WithLandmark(ctx, objname.Head)
+	}
 	if a.opts.Keys != nil && bytes.HasPrefix(data, []byte{encryptedVersion}) {
 		err = a.putEncrypted(ctx, name, data, condition.Absent)
 	} else {
