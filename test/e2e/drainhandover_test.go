@@ -9,12 +9,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The backlog fills the slow link for so long that the leader gives way.
 func TestNoFollowerIsReadyAtAHandoverWhileABacklogDrains(t *testing.T) {
-	known.SlowBug(t, "votes-4", "is ready with the bucket at .*, after [1-9] handovers")
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
 	readHead := func() head.Head {
 		h, err := c.AwaitHead(ctx, "the head", func(head.Head) bool { return true })

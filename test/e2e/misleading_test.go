@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 type probed interface {
@@ -122,8 +121,26 @@ func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAShortOutage(t *testing.T) {
 }
 
 func TestNoNodeThatStartsAfterAnOutageIsReadyUntilTheBucketHasItsWrites(t *testing.T) {
-	known.SlowBug(t, "ledger-5", "a node is ready with the bucket")
+	t.Parallel()
 	drainSlowly(t, true)
+}
+
+func TestAQuietClusterIsReadyAfterAnOutageHoweverLongItsFlushIntervalIs(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--flush-interval", "1h"}})
+	leader, err := c.Leader(ctx)
+	must(t, errors.Join(err, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors})))
+	must(t, errorOf(clustertest.Client(t, leader.ClientAddress).Put(ctx, "key", "")))
+	awaitUnready(t, leader, "the bucket fails every put")
+	must(t, c.Emulator().Set(ctx, emulator.Settings{}))
+	for _, n := range c.Nodes() {
+		must(t, n.AwaitReady(ctx))
+	}
+}
+
+func TestNodesThatStartAfterAnOutageAreReadyHoweverLongTheirFlushIntervalIs(t *testing.T) {
+	t.Parallel()
+	drainSlowly(t, true, "--flush-interval", "1h")
 }
 
 func drainSlowly(t *testing.T, afterACrash bool, flags ...string) {
@@ -163,7 +180,7 @@ func drainSlowly(t *testing.T, afterACrash bool, flags ...string) {
 }
 
 func TestANodeBehindASlowLinkIsNotReadyOnceItHasLostItsVote(t *testing.T) {
-	known.SlowBug(t, "lag-1", "is still ready")
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Proxies: true})
 	leader, err := c.Leader(ctx)
 	must(t, err)

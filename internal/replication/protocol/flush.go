@@ -20,6 +20,8 @@ type flusher struct {
 	lastPut    MonoTime
 	stalledFor time.Duration // since then
 
+	awaited entry.Index // see Flush
+
 	rehearsedOver uint64 // the counter of a head that a rehearsal waits to see replaced
 
 	inlineUploaded bool     // the inline chunks have their objects, and no more will be cut
@@ -39,6 +41,13 @@ func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
 		return
 	}
 	m.leader.amendments = append(m.leader.amendments, amendment{a, done})
+}
+
+// Flush has a leader flush through an index, and at least all that it inherited, without waiting for the FlushInterval.
+func (m *Machine) Flush(through entry.Index) {
+	if l := m.leader; l != nil {
+		l.awaited = max(through, l.opening)
+	}
 }
 
 // mayUpload is false with a lapsed lease, and after a stall long enough to have
@@ -149,7 +158,7 @@ func (l *leader) updateHead(urgent bool) {
 		amended++
 	}
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
-	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
+	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4 || l.head.Tip.Index < l.awaited && l.awaited <= tip
 	asked := l.rehearsedOver == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
 		return

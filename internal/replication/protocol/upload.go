@@ -100,7 +100,7 @@ func (l *leader) cutChunks(urgent bool) {
 	for l.cut != l.log.last() && len(l.uploads) < uploadsMax {
 		end := l.chunkEnd()
 		full := end < l.log.last().Index || l.log.bytesAfter(l.cut.Index) >= l.ChunkBytes
-		due := full || l.waited(l.cut.Index) >= l.FlushInterval || urgent && l.now >= l.cutAt+l.Heartbeat
+		due := full || l.waited(l.cut.Index) >= l.FlushInterval || urgent && l.now >= l.cutAt+l.Heartbeat || l.cut.Index < l.awaited
 		size := l.log.size(end) - l.log.size(l.cut.Index)
 		if !due || !l.hasRoom(size) {
 			return

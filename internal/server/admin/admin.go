@@ -117,9 +117,12 @@ type Server struct {
 	awaited      atomic.Value // a string
 	certificates atomic.Pointer[error]
 	keyFile      atomic.Pointer[error]
-	told         sync.Map      // of each node's name, its latest told
-	owed         atomic.Uint64 // the last entry that was confirmed while the bucket was in trouble
+	told         sync.Map                  // of each node's name, its latest told
+	owed         atomic.Uint64             // the last entry that was confirmed while the bucket was in trouble
+	owedAt       atomic.Pointer[time.Time] // when that trouble was last seen
 	unfollowed   atomic.Pointer[failure]
+	abreastAt    atomic.Pointer[time.Time]
+	awaitsFlush  atomic.Bool
 	trouble      atomic.Pointer[Problems]
 	stop         context.CancelFunc
 	tasks        sync.WaitGroup

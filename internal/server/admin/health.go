@@ -104,8 +104,28 @@ func (v *nodeState) problems() Problems {
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
 	}
+	if all.Level() < Unsafe {
+		all = append(all, v.proofProblem())
+	}
 	return slices.DeleteFunc(all, func(p Problem) bool { return p.Level == 0 })
 }
+
+// proofProblem is for a node that knows of nothing wrong. That proves nothing if its news is old, or if the leader
+// is new: neither need know that the node has lost its vote, or that an outage has left writes outside the bucket.
+func (v *nodeState) proofProblem() Problem {
+	switch {
+	case v.ReadOnly:
+	case v.lags && !v.Leading:
+		return routine.problem(Unsafe, "seconds behind the leader, so it may have lost its vote")
+	case v.untold && v.Head.Tip.Index < v.owed:
+		return routine.problem(Unsafe, bucketOwes)
+	case v.inheritanceUnflushed():
+		return routine.problem(Unsafe, "the bucket has yet to take what the new leader inherited")
+	}
+	return Problem{}
+}
+
+func (v *nodeState) inheritanceUnflushed() bool { return v.Head.Tip.Epoch < v.NewestEpoch() }
 
 // notReady says why it is not safe to restart the next node, or else nothing.
 func (v *nodeState) notReady() string {
@@ -152,6 +172,8 @@ func (v *nodeState) leaseProblem() Problem {
 	return Problem{}
 }
 
+const bucketOwes = "the bucket has yet to take writes that were confirmed while it failed"
+
 func (v *nodeState) backlogProblem() Problem {
 	switch {
 	case v.BacklogStuck:
@@ -159,7 +181,7 @@ func (v *nodeState) backlogProblem() Problem {
 	case v.Leading && v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
 		return ofBacklog.problem(Unsafe, "confirmed writes are not reaching the bucket")
 	case v.Leading && v.Head.Tip.Index < v.owed: // only whole chunks are spilled, so roomProblem may not know
-		return ofBacklog.problem(Unsafe, "the bucket has yet to take writes that were confirmed while it failed")
+		return ofBacklog.problem(Unsafe, bucketOwes)
 	}
 	return Problem{}
 }

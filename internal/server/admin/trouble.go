@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -20,6 +21,8 @@ const (
 	toldFor      = 2 * time.Second
 	// unfollowedFor is several attempts of a read-only node.
 	unfollowedFor = 3 * time.Second
+	// abreastFor is less than a voter may lag before it loses its vote.
+	abreastFor = 5 * time.Second
 )
 
 // Trouble returns the problems that have lasted longer than ordinary life explains. It is cheap.
@@ -76,6 +79,14 @@ func (s *Server) ObserveFollowing(err error) {
 	s.unfollowed.Store(&latest)
 }
 
+// ObserveAbreast says that the node has heard all that the leader had said by a time.
+func (s *Server) ObserveAbreast(at time.Time) { s.abreastAt.Store(&at) }
+
+// AwaitedFlush reports whether this node leads, the bucket works, and readiness waits for a flush: of what it inherited, and through that entry.
+func (s *Server) AwaitedFlush() (entry.Index, bool) {
+	return entry.Index(s.owed.Load()), s.awaitsFlush.Load()
+}
+
 // Await says what an operator must do before the node can start or, given "", that nothing is needed.
 func (s *Server) Await(what string) { s.awaited.Store(what) }
 
@@ -89,7 +100,9 @@ func (s *Server) ObserveKeyFile(err error) { s.keyFile.Store(&err) }
 func (s *Server) watchTrouble(ctx context.Context, logger *slog.Logger) {
 	log := troubleLog{logger: logger, episodes: map[kind]*episode{}}
 	for wait.Sleep(ctx, troubleInterval) == nil {
-		s.trouble.Store(new(log.update(s.currentState().problems())))
+		v := s.currentState()
+		s.trouble.Store(new(log.update(v.problems())))
+		s.awaitsFlush.Store(v.Leading && !v.outageLasts() && (v.Head.Tip.Index < v.owed || v.inheritanceUnflushed()))
 	}
 }
 

@@ -38,6 +38,8 @@ type nodeState struct {
 	keyFile      error
 	owed         entry.Index
 	unfollowed   error
+	lags         bool // what it knows of its leader is older than abreastFor
+	untold       bool // the leader has not had the time to say what the last trouble has left
 	told         map[string]told
 }
 
@@ -45,6 +47,10 @@ func (s *Server) currentState() *nodeState {
 	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.lately()}
 	if f := s.unfollowed.Load(); f != nil && time.Since(f.since) >= unfollowedFor {
 		v.unfollowed = f.err
+	}
+	if at := s.abreastAt.Load(); at != nil {
+		owedAt := s.owedAt.Load()
+		v.lags, v.untold = time.Since(*at) >= abreastFor, owedAt != nil && at.Sub(*owedAt) < toldFor
 	}
 	v.awaited, _ = s.awaited.Load().(string)
 	if err := s.keyFile.Load(); err != nil {
@@ -61,9 +67,9 @@ func (s *Server) currentState() *nodeState {
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
 		}
-		// A follower notes it too, since it may take over.
 		if v.owed = entry.Index(s.owed.Load()); v.outageLasts() {
 			v.owed = v.Committed
+			s.owedAt.Store(new(time.Now()))
 			s.owed.Store(uint64(v.owed))
 		}
 	}
