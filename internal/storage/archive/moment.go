@@ -32,11 +32,14 @@ const (
 // headsToPresent is how many heads a reader must see for the last to have been made since it began: one may have been on its way.
 const headsToPresent = 3
 
+// flushPatience is how long a leader that goes on renewing its head gets to flush. No head tells its --flush-interval.
+const flushPatience = 10 * time.Minute
+
 // A HomeCheck fails unless the bucket, whose head has just been read, is still its cluster's home. See package reach.
 type HomeCheck func(context.Context, *head.Head) error
 
 // AwaitTime returns once the bucket has every write that was confirmed by that time. A leader
-// shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
+// shows that with its next flush or renewal, by a later entry or by its head. If none does, it is ErrNotRetained.
 func (a *Archive) AwaitTime(ctx context.Context, at time.Time, home HomeCheck) error {
 	return a.await(ctx, at, false, home)
 }
@@ -50,23 +53,34 @@ func (a *Archive) AwaitPresent(ctx context.Context, home HomeCheck) error {
 func (a *Archive) await(ctx context.Context, at time.Time, present bool, home HomeCheck) error {
 	ctx = WithRestoreRetries(ctx)
 	moment := at.Format(time.RFC3339)
-	var counters []uint64
-	for waited := time.Duration(0); ; waited += restorePause {
+	var newest head.Head
+	var heads int
+	var still time.Duration // for which newest has stood
+	for waited := time.Duration(0); ; waited, still = waited+restorePause, still+restorePause {
 		asked := a.opts.Now()
 		v, loss := a.CheckedHead(ctx)
 		if err := explainHead(v, loss); err != nil && !errors.Is(err, head.RolledBack) {
 			return err
 		}
-		if present && len(counters) < headsToPresent && !slices.Contains(counters, v.Counter) {
-			counters, waited = append(counters, v.Counter), 0
-			at = time.UnixMilli(v.Written)
+		if v.Counter > newest.Counter {
+			// Stamps can be compared only with a time from their own clock.
+			if heads++; present && (heads <= headsToPresent || v.Epoch != newest.Epoch || v.Written < newest.Written) {
+				at = time.UnixMilli(v.Written)
+			}
+			if newest, still = v.Head, 0; present && heads <= headsToPresent {
+				waited = 0
+			}
 		}
 		last, err := v.Tip.Index, error(nil)
-		if !present || len(counters) == headsToPresent {
+		if !present || heads >= headsToPresent && v.Counter == newest.Counter {
 			if then := at.UnixMilli(); (then < v.Flushed || present && then == v.Flushed) && v.Flushed <= v.Written {
 				return nil
 			}
-			last, err = a.lastEntryBy(ctx, v.Manifest, at)
+			if !present {
+				last, err = a.lastEntryBy(ctx, v.Manifest, at)
+			} else if endsWithOwnEntryAfter(&v.Head, at) {
+				return nil
+			}
 		}
 		switch {
 		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
@@ -86,13 +100,29 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 			if err := home(ctx, &v.Head); err != nil {
 				return err
 			}
-			return fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes. Start those nodes, or run `cairn recover` if they are gone",
-				moment, ErrNotRetained, v.Tip.Revision, v.Voters)
+			short := fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes", moment, ErrNotRetained, v.Tip.Revision, v.Voters)
+			switch {
+			case still > v.Lease:
+				return fmt.Errorf("%w. Start those nodes, or run `cairn recover` if they are gone", short)
+			case waited > flushPatience:
+				return fmt.Errorf("%w. Their leader runs, but has not flushed them in %v: see its log, its clock and its --flush-interval", short, flushPatience)
+			case still == 0:
+				a.opts.Logger.Info("waiting for the leader to flush", "revision", v.Tip.Revision)
+			}
 		}
 		if err := a.opts.Sleep(ctx, restorePause); err != nil {
 			return err
 		}
 	}
+}
+
+// endsWithOwnEntryAfter reports whether h's holder made its last entry after that time, which is by the same clock.
+func endsWithOwnEntryAfter(h *head.Head, at time.Time) bool {
+	made := h.Index.Wall
+	if n := len(h.Chunks); n > 0 {
+		made = h.Chunks[n-1].Wall
+	}
+	return h.Tip.Epoch == h.Epoch && at.UnixMilli() < made && made <= h.Written
 }
 
 // lastEntryBy returns the last entry that was made by that time. If history starts
@@ -144,7 +174,13 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 			return 0, err
 		}
 	}
-	if corrected {
+	slack := stampSlack.Milliseconds()
+	outOfPlace := func(c head.Chunk) bool {
+		return c.Last.Index <= last && then+slack < c.Wall && c.Wall <= bounds.future || c.Last.Index > last && c.Wall < then-slack
+	}
+	if i := slices.IndexFunc(chunks, outOfPlace); i >= 0 {
+		a.opts.Logger.Warn("a leader's clock was wrong, so that time may also lie elsewhere in the history: check the result with `cairn inspect`, or give --revision", "near_revision", chunks[i].Last.Revision)
+	} else if corrected {
 		a.opts.Logger.Warn("a leader's clock was wrong around that time, so the entries' times were worked out from those before and after")
 	}
 	return last, nil

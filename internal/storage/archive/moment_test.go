@@ -3,6 +3,8 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,6 +95,80 @@ func TestTheRevisionBeforeEtcdsCompactionIsNotRestored(t *testing.T) {
 		}
 		if _, _, err := a.ConfirmedAt(t.Context(), RestorePoint{Revision: revision + 1}); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// awaitPresent has l renew its head each second, after a call of each.
+func awaitPresent(l *Leader, each func(second int)) error {
+	l.Latest.Voters = head.Voters{{Name: "a"}}
+	l.PutHead()
+	o, second := l.Reader().Options(), 0
+	o.Sleep = func(context.Context, time.Duration) error {
+		second, l.Now = second+1, l.Now.Add(time.Second)
+		l.Latest.SetWritten(l.Now.Add(l.Skew).UnixMilli())
+		each(second)
+		l.PutHead()
+		return nil
+	}
+	return New(l.Bucket, o).AwaitPresent(l.Ctx, atHome)
+}
+
+func TestNoStampOfAClockThatWasAheadProvesThePresent(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		for _, rightAt := range []int{1, 4} {
+			l := NewLeader(t, Small, Policy{})
+			l.Skew, l.Latest.Lease = 40*time.Second, 15*time.Second
+			l.Run(2, 3)
+			l.Put("confirmed", 10)
+			confirmed := l.State().Revision()
+			err := awaitPresent(l, func(second int) {
+				if second == rightAt {
+					l.Skew = 0
+					if l.Latest.SetWritten(l.Now.UnixMilli()); newLeader {
+						l.TakeOver()
+					}
+				}
+				if l.Put("later", 10); second == 6 {
+					l.Flush()
+				}
+			})
+			if err != nil || l.Latest.Tip.Revision < confirmed {
+				t.Errorf("with a new leader: %t, and a right clock after %d s, it ended at revision %d of %d: %v", newLeader, rightAt, l.Latest.Tip.Revision, confirmed, err)
+			}
+		}
+	}
+}
+
+func TestALeaderThatRenewsItsHeadHasLongerThanALeaseToFlush(t *testing.T) {
+	for flushAt, want := range map[int]error{120: nil, 3600: ErrNotRetained} {
+		l := NewLeader(t, Small, Policy{})
+		l.Run(2, 3)
+		if err := awaitPresent(l, func(second int) {
+			if second == flushAt {
+				l.Put("later", 10)
+				l.Flush()
+			}
+		}); !errors.Is(err, want) || err != nil && strings.Contains(err.Error(), "recover") {
+			t.Errorf("with a flush after %d s: %v", flushAt, err)
+		}
+	}
+}
+
+func TestATimeThatTwoLeadersHaveStampedIsWarnedOf(t *testing.T) {
+	for _, secondLeads := range []int{8, 35} { // which decides whose stamps are believed
+		l := NewLeader(t, Small, Policy{})
+		l.Run(30, 3)
+		handover := l.Now
+		l.Skew = -20 * time.Second
+		l.TakeOver()
+		l.Run(secondLeads, 3)
+		for before, want := range map[time.Duration]bool{15 * time.Second: true, 25 * time.Second: false} {
+			var said strings.Builder
+			a := Reopen(l.Reader(), func(o *Options) { o.Logger = slog.New(slog.NewTextHandler(&said, nil)) })
+			if _, _, err := a.RestoreAt(l.Ctx, RestorePoint{Time: handover.Add(-before)}); err != nil || strings.Contains(said.String(), "clock was wrong") != want {
+				t.Errorf("%v before a leader of %d s: %v, and it said %q", before, secondLeads, err, &said)
+			}
 		}
 	}
 }
