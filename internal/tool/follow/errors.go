@@ -27,8 +27,15 @@ func final(err error) error {
 	return finalError{err}
 }
 
+// A compaction is the revision before which etcd can no longer be watched.
+type compaction int64
+
+func (c compaction) Error() string {
+	return fmt.Sprintf("etcd has compacted its history up to revision %d, and the cluster lacks some before that, which no other run is sending it. %s", int64(c), startOver)
+}
+
 func isFinal(err error) bool {
-	if _, ok := errors.AsType[finalError](err); ok {
+	if _, ok := errors.AsType[finalError](err); ok || errors.As(err, new(compaction)) {
 		return true
 	}
 	code := codeOf(err)

@@ -198,7 +198,7 @@ func (f *feed) read(responses clientv3.WatchChan, after int64, yield func(revisi
 	for r := range responses {
 		switch {
 		case r.CompactRevision != 0:
-			return finalf("etcd has compacted its history up to revision %d, and the cluster lacks some before that. %s", r.CompactRevision, startOver)
+			return compaction(r.CompactRevision)
 		case r.Err() != nil:
 			return r.Err()
 		case r.Header.ClusterId != f.source:

@@ -7,6 +7,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,12 +177,34 @@ func (m *mover) pump(ctx context.Context, n *nodes) error {
 		revisions, err := m.feed.take(ctx, at.Revision)
 		if err == nil {
 			err = n.send(&store.Import{Source: m.source, After: at.Revision, Revisions: revisions})
+		} else if compacted, ok := errors.AsType[compaction](err); ok {
+			err = m.awaitOtherRun(ctx, n, compacted)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return errSwitched
+}
+
+// awaitOtherRun watches etcd anew once the cluster has got past a compaction, as it does if another run has those revisions in memory.
+func (m *mover) awaitOtherRun(ctx context.Context, n *nodes, compacted compaction) error {
+	m.Logger.Info("waiting for any other run to send what has been compacted", "through", int64(compacted))
+	had, moved := n.progress.Load().Revision, time.Now()
+	for had < int64(compacted) {
+		if time.Since(moved) > callTimeout {
+			return compacted
+		}
+		if err := cmp.Or(wait.Sleep(ctx, idleInterval), n.send(new(store.Import))); err != nil {
+			return err
+		}
+		if now := n.progress.Load().Revision; now > had {
+			had, moved = now, time.Now()
+		}
+	}
+	m.feed.stop()
+	m.feed = m.startFeed(context.WithoutCancel(ctx), had) // which outlasts the session, and which Run stops
+	return nil
 }
 
 // oversee reports the lag, follows the users, and makes the switch if that is wanted.

@@ -373,3 +373,25 @@ func TestAMoveEndsAtARevisionForWhichTheNodesCanNeverHaveRoom(t *testing.T) {
 	}
 	target.Switch(t, etcd.Endpoints(), nodes.Cluster).Ends(0, switched)
 }
+
+func TestASwitchWaitsForAnotherRunThatHoldsWhatEtcdHasCompacted(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	put := func() int64 {
+		r, err := etcd.Put(t.Context(), "key", "")
+		require.NoError(t, err)
+		return r.Header.Revision
+	}
+	nodes, first := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, quickBucket))
+	first.Await(fmt.Sprintf("msg=following revision=%d ", put())) // so its watch is up to date
+	resume := first.Pause()
+	put()
+	_, err := etcd.Compact(t.Context(), put())
+	require.NoError(t, err)
+
+	second := target.Switch(t, etcd.Endpoints(), nodes.Cluster)
+	second.Await("compacted")
+	resume()
+	require.NotContains(t, second.Log(), "import again")
+	second.Ends(0, switched)
+}

@@ -132,3 +132,9 @@ func (p *Process) Kill() {
 
 // Interrupt is Ctrl-C.
 func (p *Process) Interrupt() { require.NoError(p.t, p.cmd.Process.Signal(os.Interrupt)) }
+
+// Pause stops p until resume is called.
+func (p *Process) Pause() (resume func()) {
+	require.NoError(p.t, p.cmd.Process.Signal(syscall.SIGSTOP))
+	return func() { require.NoError(p.t, p.cmd.Process.Signal(syscall.SIGCONT)) }
+}
