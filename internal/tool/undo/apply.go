@@ -25,6 +25,8 @@ func refusal(err error) string {
 	switch {
 	case errors.Is(err, rpctypes.ErrLeaseNotFound):
 		return "without its lease"
+	case errors.Is(err, rpctypes.ErrNoSpace): // later changes may make room
+		return "refused by a store that was full"
 	case errors.Is(err, rpctypes.ErrTooManyOps):
 		return "too many operations, with its compare, for the nodes' --max-txn-ops"
 	// A request that is far too large is refused by gRPC, before etcd's API sees it.

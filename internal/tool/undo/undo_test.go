@@ -26,10 +26,12 @@ func must[T any](v T, err error) T {
 }
 
 // start runs a node, and returns a client of it, its address and its bucket.
-func start(t *testing.T) (*client.Client, string, undo.Source) {
+func start(t *testing.T) (*client.Client, string, undo.Source) { return startWithin(t, 0) }
+
+func startWithin(t *testing.T, quota int64) (*client.Client, string, undo.Source) {
 	ctx, url := t.Context(), "file://"+t.TempDir()
 	must(0, embed.Init(ctx, url))
-	n := must(embed.Start(ctx, embed.Config{DataDir: t.TempDir(), Bucket: url, Replicas: 1}))
+	n := must(embed.Start(ctx, embed.Config{DataDir: t.TempDir(), Bucket: url, Replicas: 1, QuotaBackendBytes: quota}))
 	t.Cleanup(func() { n.Close() })
 	must(0, n.WaitReady(ctx))
 	c := must(n.Client())
@@ -146,5 +148,25 @@ func TestTheWayBackIsPrintedBeforeTheFirstWriteIsSent(t *testing.T) {
 	must(0, plan.Apply(ctx, &said))
 	if !strings.Contains(saidBefore, fmt.Sprintf("undo to --revision %d.", last)) {
 		t.Errorf("by then it had said %q", saidBefore)
+	}
+}
+
+func TestAFullStoreIsEmptiedThoughTheFirstKeysFindNoRoom(t *testing.T) {
+	ctx, large := t.Context(), strings.Repeat("x", 600<<10)
+	c, _, source := startWithin(t, 1<<20)
+	good := must(c.Put(ctx, "/a", large)).Header.Revision
+	must(c.Delete(ctx, "/a"))
+	must(c.Put(ctx, "/junk/1", large))
+	must(c.Put(ctx, "/junk/2", large))
+	var said strings.Builder
+	for run := range 2 {
+		plan := must(undo.NewPlan(ctx, source, c.Client, "/", archive.RestorePoint{Revision: good}))
+		defer plan.Close()
+		if err := plan.Apply(ctx, &said); (err == nil) != (run == 1) {
+			t.Errorf("run %d ended with %v: %s", run, err, &said)
+		}
+	}
+	if kvs := must(c.Get(ctx, "/", clientv3.WithPrefix(), clientv3.WithKeysOnly())).Kvs; len(kvs) != 1 || string(kvs[0].Key) != "/a" {
+		t.Errorf("it left %v", kvs)
 	}
 }
