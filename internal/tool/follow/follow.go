@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -59,6 +60,8 @@ type mover struct {
 	compared        bool
 	switched        bool
 	raised          int // fences of this run that may still stand
+
+	followingUsers sync.Mutex // so that one change costs one snapshot
 }
 
 // Run follows etcd until the switch, whoever makes it, and returns the last revision that the two share.
@@ -175,6 +178,9 @@ var errSwitched = errors.New("the cluster has switched")
 func (m *mover) pump(ctx context.Context, n *nodes) error {
 	for at := n.progress.Load(); at.Source.Importing(); at = n.progress.Load() {
 		revisions, err := m.feed.take(ctx, at.Revision)
+		if len(revisions) > 0 { // they may have been written after a user lost the right to read them
+			err = m.followUsers(ctx, n)
+		}
 		if err == nil {
 			err = n.send(&store.Import{Source: m.source, After: at.Revision, Revisions: revisions})
 		} else if compacted, ok := errors.AsType[compaction](err); ok {
@@ -256,6 +262,8 @@ func (m *mover) catchUp(ctx context.Context, n *nodes) (lag time.Duration, _ err
 
 // followUsers takes another snapshot if etcd's users or roles have changed. Nothing else gives their passwords' hashes.
 func (m *mover) followUsers(ctx context.Context, n *nodes) error {
+	m.followingUsers.Lock()
+	defer m.followingUsers.Unlock()
 	if same, err := sameUsers(ctx, m.etcd, n); same || err != nil {
 		return err
 	}

@@ -395,3 +395,22 @@ func TestASwitchWaitsForAnotherRunThatHoldsWhatEtcdHasCompacted(t *testing.T) {
 	require.NotContains(t, second.Log(), "import again")
 	second.Ends(0, switched)
 }
+
+func TestNoWriteReachesTheNodesBeforeTheChangeOfUsersThatItFollowed(t *testing.T) {
+	t.Parallel()
+	ctx, etcd := clustertest.Context(t), startEtcd(t)
+	nodes, _ := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, quickBucket))
+	cairn := clustertest.Client(t, nodes.Endpoints()[0])
+	for _, role := range []string{"first", "second", "third"} {
+		_, err := etcd.RoleAdd(ctx, role)
+		require.NoError(t, err)
+		written, err := etcd.Put(ctx, role, "secret")
+		require.NoError(t, err)
+		require.NotEmpty(t, (<-cairn.Watch(ctx, role, clientv3.WithRev(written.Header.Revision))).Events)
+		ours, err := cairn.AuthStatus(ctx)
+		require.NoError(t, err)
+		theirs, err := etcd.AuthStatus(ctx)
+		require.NoError(t, err)
+		require.Equal(t, theirs.AuthRevision, ours.AuthRevision)
+	}
+}
