@@ -27,10 +27,18 @@ With that read kept apart, a clone's mark still reached a node in one run of fiv
 **What is left of copies-1.** At first the endpoint alone decided, so nodes joined a drill's copy that had their own URL in another network. A head that was put after the adoption shows that the two existed side by side.
 That compares a leader's clock with a store's. If the leader's is ahead by more than it took to put a prefix back, a running node needs a restart.
 If the nodes have been without their bucket since before the adoption, two runs look alike to them: their own prefix was put back, adopted and recovered without them, or a copy was, and the name now leads there.
-In both an operator has given them up at their own URL. To halt whenever the new history lacks a confirmed write would stop the node of `TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther`, which is the first run.
-`TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage` is the second, and is marked.
+In both an operator has given them up at their own URL.
 
-**Tests.** In test/recovery, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
+**A second reading** found that the runs do look alike, but that a node need not join in either: a halt is safe in both, and costs the first a restart.
+So a node now halts if it has confirmed writes that its own bucket lacked, unless the new history is shown to have them. It goes on, with all of them, once the name leads home.
+One whose bucket has all its writes still joins the copy, as the node of `TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther` must. It then answers from the copy's history.
+`TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL` is marked. To close that too, the sleeper would have to be restarted.
+
+**The name led home during that check,** in the first run of the fix. The copy's chunk was then missing, the node took that for damage to its own bucket, and no node was ready again.
+At a clone the unproved head would also have been taken, which may be the way that was not found for copies-7. The check now reads apart from the node's own archive, and takes no unproved head that the bucket has ceased to have.
+
+**Tests.** `TestAHeadIsNotTakenIfTheEndpointLeadsHomeWhileItsHistoryIsRead` in internal/node.
+In test/recovery, `TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage`, `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` and `TestARecoveryRefusesAFileThatHasARetiredKeyFirst`.
 In internal/storage/archive/identity, `TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts` and the last two of closing_test.go.
 `TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` and `TestAnEarlierReleaseLeavesNoFileUnderAKeyThatItRetires` in internal/storage/wal.
 `TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node.

@@ -69,11 +69,12 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 		return nil
 	case mark.Check(h) != nil: // the replica halts
 		return nil
-	case h.Recovered > known.Recovered: // it starts over, and then takes any identity
+	}
+	recovered := h.Recovered > known.Recovered // it then starts over, and takes any identity
+	if recovered {
 		if err := m.checkIdentity(ctx); err != (adoption{inPlace: true}) {
 			return err
 		}
-		return nil
 	}
 	var met bool
 	var committed entry.Position
@@ -83,11 +84,13 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 			committed = state.Position()
 		}
 		return nil
-	}); err != nil || met {
+	}); err != nil || met && !recovered {
 		return err
 	}
-	if err := m.checkIdentity(ctx); err != nil {
-		return err
+	if !recovered {
+		if err := m.checkIdentity(ctx); err != nil {
+			return err
+		}
 	}
 	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
 		committed = spilled
@@ -95,9 +98,28 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	if committed.Index <= known.Tip.Index {
 		return nil
 	}
-	kinship, err := m.archive.Kinship(ctx, h.Manifest, committed)
+	kinship, err := m.findIn(ctx, h, committed)
+	if recovered && kinship != archive.OnHistory { // this node's own bucket may yet come back, and needs those writes
+		return cmp.Or[error](err, adoption{inPlace: true})
+	}
 	if kinship == archive.OffHistory || h.Tip.Index < committed.Index && h.Tip.Epoch > committed.Epoch {
 		return fmt.Errorf("%w, or --bucket leads to a clone of the store: its history lacks confirmed writes through revision %d", head.RolledBack, committed.Revision)
 	}
 	return err
+}
+
+// findIn looks for a position in h's history. The endpoint may lead home again meanwhile, where h's objects
+// are missing. That is no damage to this node's bucket, and no reason to take h.
+func (p *deps) findIn(ctx context.Context, h *head.Head, position entry.Position) (archive.Kinship, error) {
+	o := p.archive.Options()
+	apart := archive.New(p.archive.Bucket(), archive.Options{Keys: o.Keys, Parallelism: o.Parallelism, TransferBytes: o.TransferBytes})
+	kinship, err := apart.Kinship(ctx, h.Manifest, position)
+	if err != nil || kinship != archive.Unproven || position.Index > h.Tip.Index {
+		return kinship, err
+	}
+	now, err := apart.ReadHead(ctx)
+	if err == nil && h.Mark().Check(&now.Head) != nil {
+		err = errors.New("the bucket no longer has the head that it has just given")
+	}
+	return kinship, err
 }

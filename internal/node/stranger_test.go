@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -65,5 +66,21 @@ func TestAClosedHeadEndsANodeOnlyIfItIsNoRollback(t *testing.T) {
 		if _, err := (*env)(m).screenHead(closed, nil); !errors.Is(err, want) || ended != (puts == 0) {
 			t.Errorf("after %d puts it got %v, and ended: %t", puts, err, ended)
 		}
+	}
+}
+
+func TestAHeadIsNotTakenIfTheEndpointLeadsHomeWhileItsHistoryIsRead(t *testing.T) {
+	home := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
+	home.Run(2, 3)
+	clone := home.CopyBucket()
+	clone.TakeOver()
+	clone.Run(1, 5)
+	home.Put("confirmed", 10)
+	p := &deps{archive: home.Reader()}
+	if _, err := p.findIn(t.Context(), &clone.Latest.Head, home.State().Position()); err == nil || head.IsLoss(err) {
+		t.Errorf("got %v", err)
+	}
+	if err := p.archive.Lacks(home.Latest.Manifest); err != nil {
+		t.Error(err)
 	}
 }

@@ -79,11 +79,20 @@ func TestNodesThatHaveMetACloneGoOnAtHomeWithoutARestart(t *testing.T) {
 	s.requireAllKept()
 }
 
-const adoptedInAnOutage = "recovered by the same URL in an outage"
+const (
+	adoptedInAnOutage     = "recovered by the same URL in an outage"
+	adoptedInAQuietOutage = adoptedInAnOutage + " with no writes"
+)
 
 func TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage(t *testing.T) {
+	s := visitACopy(t, adoptedInAnOutage, "leads to a copy")
+	s.must(s.AwaitReady(s.ctx))
+	s.requireAllKept()
+}
+
+func TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL(t *testing.T) {
 	known.SlowBug(t, "copies-1", "given up its own bucket")
-	visitACopy(t, adoptedInAnOutage, "leads to a copy")
+	visitACopy(t, adoptedInAQuietOutage, "leads to a copy")
 }
 
 // visitACopy leads a cluster that has a backlog to a copy that has got further, and then home.
@@ -109,16 +118,19 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 			onCopy.recover()
 		}
 	}
-	if kind != adoptedInAnOutage {
+	inAnOutage := strings.HasPrefix(kind, adoptedInAnOutage)
+	if !inAnOutage {
 		open()
 	}
 	s.startAll()
 	reconnect := s.cutFromBucket()
-	if kind == adoptedInAnOutage {
+	if inAnOutage {
 		open()
 	}
-	for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
-		s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
+	if kind != adoptedInAQuietOutage {
+		for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
+			s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
+		}
 	}
 	last, err := s.Head(s.ctx)
 	s.must(err)
