@@ -24,6 +24,9 @@ A leader that has met one seal, and then loses both the bucket and its other fol
 **Tests.** `TestOneSealJustBeforeAnOutageDoesNotDeposeALeader` in test/sim failed before in all eight cases. `TestNobodySealsWhenAllLinksPauseThoughTheLeadersComeBackLast` and
 `TestALeaderThatTakesNoWritesGivesWayToASealerThatAloneReachesTheBucket` each catch a planted mistake.
 
+With real processes, all links paused for 0.6 s, and the leader's for 0.1 s more. That deposed the leader eight times of eight before, and now in none.
+With one follower sealed and `--outage-lease 0`, the other two answered no read before, and now both do. Writes went on within 4 s of the bucket's return, also where it returned for the sealer alone.
+
 **What is left.** The follower that has sealed serves nothing until the bucket is back. If both have sealed, that is [K1](bug-K1-a-hiccup-in-an-outage.md). We worked through two designs, and built neither.
 
 - A candidate that has dropped its attempt, and never sealed, could release the seals that it was given. But a candidate that is put back with its memory could then use a report that is no longer final, and lose a write.

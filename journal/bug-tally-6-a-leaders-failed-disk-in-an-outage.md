@@ -15,3 +15,4 @@ Stepping down is always safe, and the model of succession already lets an heir b
 
 **Tests.** `TestWritesGoOnThoughTheLeadersDiskFailsInAnOutage` in test/sim failed before in all six cases. `TestTheTurnDoesNotGoRoundWhileAllTheDisksFill` and
 `TestALeaderWhoseDiskFailsInAnOutageStaysIfItCanHaveNoHeir` keep the rule narrow, each with a planted mistake.
+The first case, with real processes, now has all of its 250 writes confirmed, where the 140th was refused.

@@ -46,7 +46,12 @@ func TestTheTurnDoesNotGoRoundWhileAllTheDisksFill(t *testing.T) {
 		}
 		w.runFor(30 * second)
 		w.expect(w.turn <= w.head.Epoch+3, "the turn has passed once at most")
-		w.requireReads()
+		reads := 0
+		for _, p := range w.processes() {
+			p.read(2*second, func() { reads++ })
+		}
+		w.runFor(2 * second)
+		w.expect(reads >= 2, "all answer reads but the first node to have no room")
 		heal()
 	})
 }
