@@ -22,7 +22,8 @@ and undo some of [760](760-the-queue-behind-the-door.md).
 
 **Cost.** Several accounts may each have up to 5,000 unsent responses before any is refused, where they shared that number. The overload benchmarks were not run again.
 
-**Left.** At a proxy an account is an address, so callers that share one are still judged together, whatever their tokens.
+**At a proxy** an account is an address, so callers that shared one were still judged together, whatever their tokens. A put is now judged by its address's unsent responses only if its own connection has some.
+A caller that opens a connection for each put escapes that, and meets the limits on connections and streams. A node still judges a user, or without users an address, as one.
 
 **Test.** `TestAClientThatWritesAndNeverReadsGetsNoOtherRefused` in `internal/base/quota` was marked. It keeps its numbers, and has a second case, in which an overload has just passed.
-`TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` in internal/server/proxy shows what is left, and is marked as expected to fail.
+`TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` in internal/server/proxy failed before the second change.

@@ -136,6 +136,8 @@ func (c *Call) write(m outgoing) error {
 	defer func() { c.blocked = false }()
 	if c.IsWrite && !c.mayPass(m.left) {
 		defer c.account.CountUnsentWrite()()
+		c.conn.unsentWrites.Add(1)
+		defer c.conn.unsentWrites.Add(-1)
 	}
 	for m.left > 0 {
 		if err := c.awaitRoom(m.left); err != nil {
@@ -148,6 +150,9 @@ func (c *Call) write(m outgoing) error {
 	}
 	return nil
 }
+
+// FollowsUnsentWrites reports whether the response to any write waits for room on the call's own connection.
+func (c *Call) FollowsUnsentWrites() bool { return c.conn.unsentWrites.Load() > 0 }
 
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {

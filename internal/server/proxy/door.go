@@ -25,13 +25,23 @@ type door struct {
 	// byCaller counts the puts under way by a hash of their token, or else of their address. A modest caller
 	// is taken for a flooding one only if they collide.
 	byCaller [1 << 14]atomic.Int32
+	// readers stands for all callers that take their responses.
+	readers quota.Account
+}
+
+// accountOf returns the account by whose unsent writes a put is judged. Those of its address count only if its own connection has some.
+func (d *door) accountOf(call *grpcserver.Call) *quota.Account {
+	if call.FollowsUnsentWrites() {
+		return call.Account()
+	}
+	return &d.readers
 }
 
 var callerSeed = maphash.MakeSeed()
 
 // placeOf returns the count of the caller of a put, and how far beyond the limit that is let in.
 func (p *Proxy) placeOf(call *grpcserver.Call) (own *atomic.Int32, room int64) {
-	caller, room, unsent := maphash.Comparable(callerSeed, call.Account()), int64(quota.PatientWritesMax), call.Account().UnsentWrites()
+	caller, room, unsent := maphash.Comparable(callerSeed, call.Account()), int64(quota.PatientWritesMax), p.door.accountOf(call).UnsentWrites()
 	ctx, _ := p.outgoing(call.Hurried())             // its handler reports the error
 	if token := failover.TokenOf(ctx); token != "" { // the address's unsent writes may be others'
 		caller, room, unsent = maphash.String(callerSeed, token), math.MaxInt64, 0
@@ -46,7 +56,7 @@ func (p *Proxy) placeOf(call *grpcserver.Call) (own *atomic.Int32, room int64) {
 // screen is a grpcserver.Screen.
 func (p *Proxy) screen(call *grpcserver.Call, head []byte, _ int) error {
 	call.IsWrite = etcdapi.IsPut(call, head)
-	a := call.Account()
+	a := p.door.accountOf(call)
 	if !call.IsWrite || !p.door.IsFull(a, -a.UnsentWrites()) {
 		return nil
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // dialDeaf opens a connection that gives its streams no window, which gRPC's own client cannot do.
@@ -43,7 +42,6 @@ func dialDeaf(t *testing.T, address string) (put func()) {
 }
 
 func TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused(t *testing.T) {
-	known.SlowBug(t, "N19", "the caller that reads was told .*too many requests")
 	node := apitest.NewNode(t)
 	_, direct := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		time.Sleep(500 * time.Millisecond) // so that the writes wait here, and not for a processor
