@@ -76,6 +76,24 @@ func TestANodeThatCannotWriteStillSignsReadersIn(t *testing.T) {
 	}
 }
 
+// etcdctl gives a sign-in 2 s.
+func TestASignInWaitsForNoWriteAtANodeThatCannotWrite(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, _ store.Proposal) (store.Result, error) {
+		<-ctx.Done()
+		return store.Result{}, store.ErrRefused
+	}}, etcdapi.Options{})
+	users := pb.NewAuthClient(dialFrom(t, 1, address))
+	for range 10 {
+		began := time.Now()
+		if must(users.Authenticate(t.Context(), aliceSignsIn)); time.Since(began) < 2*time.Second {
+			return
+		}
+	}
+	t.Error("every sign-in waited for its key to be logged")
+}
+
 // A peerNode is connected to the process that has the key other.
 type peerNode struct {
 	*heldUpNode

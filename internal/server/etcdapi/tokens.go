@@ -127,6 +127,8 @@ type tokens struct {
 	seed   maphash.Seed
 	checks atomic.Int64  // of signatures
 	wake   chan struct{} // says that the cache has records to log
+	// failing says that replicateTokens' last attempt failed. A sign-in then waits for none of its own, which would outlast etcdctl's patience.
+	failing atomic.Bool
 }
 
 // A busyToken needs no more than a look at its user until extendAt, when less than the TTL is left of it.
@@ -188,7 +190,8 @@ func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
 	if !halted && s.history.Current().TokenExpiry(s.keyID()) < expiry {
-		if s.logTokens(ctx, s.keyRecord(now)) != nil && s.backend.Cluster().CommitTook >= recordTimeout/2 { // it may only be late
+		unlogged := s.tokens.failing.Load() || s.logTokens(ctx, s.keyRecord(now)) != nil
+		if unlogged && s.backend.Cluster().CommitTook >= recordTimeout/2 { // it may only be late
 			s.awaitKey(ctx)
 		}
 	}
@@ -270,9 +273,11 @@ func (s *Server) replicateTokens() {
 			records = append(records, s.keyRecord(now))
 		}
 		if len(records) == 0 {
+			s.tokens.failing.Store(false)
 			continue
 		}
-		switch err := s.logTokens(s.running, records...); {
+		err := s.logTokens(s.running, records...)
+		switch s.tokens.failing.Store(err != nil); {
 		case errors.Is(err, store.ErrReadOnly):
 			return
 		case err == nil:

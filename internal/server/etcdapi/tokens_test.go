@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // use makes one call with a token, without the stock client's retries.
@@ -99,6 +100,42 @@ func TestAReadOnlyNodeKeepsItsOwnTokensAlive(t *testing.T) {
 		if err := f.use(t, token); err != nil {
 			t.Errorf("day %d: %v", day, err)
 		}
+	}
+}
+
+func TestABusyTokenLastsOnEveryNodeWhileWritesHaveStopped(t *testing.T) {
+	known.Bug(t, "fringe-1", "the other node says .*invalid auth token")
+	node := &heldUpNode{Node: populated(t)}
+	administer(node.Node, enable)
+	var elapsed atomic.Int64
+	serve := func() fixture {
+		now := func() time.Time { return time.Unix(1e9, elapsed.Load()) }
+		return serveFaulty(t, apitest.Faulty{Node: node.Node, OnSubmit: node.Submit}, etcdapi.Options{TokenTTL: time.Minute, Now: now})
+	}
+	used, other := serve(), serve()
+	token := used.token("alice")
+	node.failures.Store(1 << 62)
+	for range 3 {
+		elapsed.Add(int64(30 * time.Second))
+		if err := used.use(t, token); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := other.use(t, token); err != nil {
+		t.Error("the other node says", err)
+	}
+}
+
+// etcd's Go client takes its endpoints in turn, so it signs in at one and calls at the next.
+func TestAReadOnlyNodeTakesTheTokenOfAnother(t *testing.T) {
+	known.Bug(t, "fringe-3", "invalid auth token")
+	readOnly := apitest.Faulty{Node: populated(t), OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
+		return store.Result{}, errors.Join(store.ErrRefused, store.ErrReadOnly)
+	}}
+	administer(readOnly.Node, enable)
+	token := serveFaulty(t, readOnly, etcdapi.Options{}).token("alice")
+	if err := serveFaulty(t, readOnly, etcdapi.Options{}).use(t, token); err != nil {
+		t.Error(err)
 	}
 }
 
