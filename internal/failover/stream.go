@@ -2,7 +2,6 @@ package failover
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"strconv"
@@ -342,6 +341,11 @@ func (s *stream) receive(m any) error {
 			s.err = s.move(err)
 			continue
 		}
+		// Otherwise the caller would give up a new watch, and resume the others from their last events, which may be compacted.
+		if refusedForToken(m) && s.signIn() {
+			s.err = s.move(errWatchLacksToken)
+			continue
+		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
 		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())
@@ -360,9 +364,7 @@ func (s *stream) receive(m any) error {
 		if s.outlet != nil && !held && proto.Size(m.(proto.Message)) >= extension.AnnouncedBytesMin {
 			s.outlet.Dropped()
 		}
-		if errors.Is(err, errWatchLacksToken) && s.signIn() { // the caller would resume from its last event, which may be compacted
-			err = s.move(err)
-		} else if err != nil && s.mayFindRoom(m) {
+		if err != nil && s.mayFindRoom(m) {
 			s.loop.noteStrain()
 			err = s.move(err)
 		}

@@ -174,6 +174,12 @@ func cannotGoOn(reason string) error {
 
 var errWatchLacksToken = cannotGoOn(rpctypes.ErrGRPCInvalidAuthToken.Error())
 
+// refusedForToken reports whether a response refuses a watch for want of a good token.
+func refusedForToken(m any) bool {
+	r, _ := m.(*pb.WatchResponse)
+	return r.GetCreated() && r.Canceled && (r.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() || r.CancelReason == rpctypes.ErrGRPCUserEmpty.Error())
+}
+
 func (p *watchPosition) created(r *pb.WatchResponse) {
 	if len(p.creating) == 0 {
 		return

@@ -288,3 +288,40 @@ func TestDamageEndsNoWatchWhoseRequestCrossesTheEndOfItsStream(t *testing.T) {
 	_, address := node.Serve(t, node, etcdapi.Options{})
 	requireWatchAfterDamagedOne(t, n, dial(t, lateBy(time.Minute), address))
 }
+
+func TestPackageClientKeepsAFirstWatchWhoseTokenEndsOnTheWay(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change auth.Change
+		kept   bool
+	}{
+		"the same password": {setPasswordAgain(t), true},
+		"auth enable":       {auth.Change{Op: auth.Enable, Secret: []byte("again")}, true},
+		"another password":  {newPassword, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			w := twoWatches{t: t, node: populated(t)}
+			if c.change.Op == auth.Enable {
+				administer(t, w.node, auth.Change{Op: auth.Disable})
+			}
+			_, address := w.node.Serve(t, w.node, etcdapi.Options{})
+			var changed atomic.Bool
+			afterSignIn := grpc.WithChainStreamInterceptor(
+				func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+					if method == pb.Watch_Watch_FullMethodName && !changed.Swap(true) {
+						administer(t, w.node, c.change)
+					}
+					return open(ctx, desc, conn, method, options...)
+				})
+			alice := dial(t, clientv3.Config{Username: "alice", Password: "alice", DialOptions: append([]grpc.DialOption{afterSignIn}, client.DialOptions()...)}, address)
+			events := alice.Watch(ctx, "key")
+			if c.kept {
+				requireEvent(t, events, w.put("key"))
+			} else if err := lastError(events); !strings.Contains(fmt.Sprint(err), "invalid auth token") {
+				t.Error("the watch ended with", err)
+			}
+		})
+	}
+}
