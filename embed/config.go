@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/base/stray"
 	"github.com/cairn-kv/cairn/internal/node"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
@@ -96,6 +99,10 @@ func (c *Config) nodeConfig() (node.Config, error) {
 	n.HTTPListen = cmp.Or(c.HTTPListen, anyLoopbackPort)
 	n.ClientTLS, n.InsecureListen, n.API.ClientCertAuth = certs.Options(c.ClientTLS), c.InsecureListen, c.ClientCertAuth
 	n.PeerTLS = transport.Files{CA: c.PeerTLS.TrustedCAFile, Cert: c.PeerTLS.CertFile, Key: c.PeerTLS.KeyFile}
+	if err := makeAbsolute(&n.DataDir, &n.EncryptionKeyFile, &n.PeerTLS.CA, &n.PeerTLS.Cert, &n.PeerTLS.Key,
+		&n.ClientTLS.CertFile, &n.ClientTLS.KeyFile, &n.ClientTLS.TrustedCAFile, &n.ClientTLS.ClientCRLFile); err != nil {
+		return n, err
+	}
 
 	n.MemoryBytes, n.QuotaBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes), c.QuotaBackendBytes
 	n.CacheBytes = *cmp.Or(c.CacheBytes, &n.CacheBytes)
@@ -122,4 +129,23 @@ func (c *Config) nodeConfig() (node.Config, error) {
 		Retention: c.Retention != nil, RestorePeriod: c.RestorePeriod != nil, DeleteGrace: c.DeleteGrace != nil,
 	})
 	return n, nil
+}
+
+// makeAbsolute keeps paths from following the host into another directory. It leaves those that the node
+// will refuse. Nor does it clean any, since a ".." after a link would then lead elsewhere.
+func makeAbsolute(paths ...*string) error {
+	for _, path := range paths {
+		if *path == "" || filepath.IsAbs(*path) || stray.Check("", *path) != nil {
+			continue
+		}
+		here, err := os.Getwd()
+		if err == nil {
+			here, err = filepath.EvalSymlinks(here)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", *path, err)
+		}
+		*path = here + string(filepath.Separator) + *path
+	}
+	return nil
 }
