@@ -36,9 +36,9 @@ const withdrawTimeout, withdrawPause = 3 * time.Second, time.Second
 // a read after them. The answer is linearizable either way, but a slow one is more likely to be outdated.
 const quickJoin = 20 * time.Millisecond
 
-// progressInterval is how often an observer that can resume is told how far it has come. It
-// bounds what the next node must replay, which needs the bucket once it has left the memory.
-const progressInterval = 2 * time.Second
+// quietInterval is how often a caller that waits has its rights checked, and an observer that can resume is told how far it has come.
+// That bounds what the next node must replay, which needs the bucket once it has left the memory.
+const quietInterval = 2 * time.Second
 
 var errPlaceContested = requestid.Refused(codes.Unavailable, errors.New("another call with this lease changed its key meanwhile"))
 
@@ -335,15 +335,17 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 			return err
 		}
 	}
-	if progress != nil {
-		var asking sync.WaitGroup
-		defer func() { cancel(nil); asking.Wait() }()
-		asking.Go(func() {
-			for wait.Sleep(ctx, progressInterval) == nil {
+	var tending sync.WaitGroup
+	defer func() { cancel(nil); tending.Wait() }()
+	tending.Go(func() {
+		for wait.Sleep(ctx, quietInterval) == nil {
+			if err := q.checkPermitted(ctx); err != nil {
+				cancel(err)
+			} else if progress != nil {
 				_ = stream.RequestProgress(ctx) // fails only if ctx ends
 			}
-		})
-	}
+		}
+	})
 	call := grpcserver.CallOf(ctx)
 	call.Keep(nil) // the wait may be long, and needs no room
 	err := stream.Send(ctx, func(r *watch.Response) error {
@@ -354,8 +356,8 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 		case r.Canceled:
 			return errLookAgain
 		}
-		if _, refusal := q.checkAccess(ctx, q.history.Current(), mayRead(q.keys.Start, q.keys.End)); refusal != auth.Allowed {
-			return errNotPermitted(refusal)
+		if err := q.checkPermitted(ctx); err != nil {
+			return err
 		}
 		if r.ID == watch.NoID && progress != nil {
 			return progress(r.Revision)
@@ -379,6 +381,13 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 		return nil
 	}
 	return err
+}
+
+func (q lockQueue) checkPermitted(ctx context.Context) error {
+	if _, refusal := q.checkAccess(ctx, q.history.Current(), mayRead(q.keys.Start, q.keys.End)); refusal != auth.Allowed {
+		return errNotPermitted(refusal)
+	}
+	return nil
 }
 
 // untilStranded returns the context in which to observe an election, or to wait in a queue.
