@@ -28,7 +28,7 @@ var versions = map[string]uint16{"": tls.VersionTLS12, "TLS1.2": tls.VersionTLS1
 // ServerConfig returns the TLS of a client port, or nil if o names no files.
 //
 // Its GetConfigForClient takes nil too, and returns the same pointer until a file changes. That
-// one's VerifyConnection says whether a connection that was made earlier is still trusted.
+// one's VerifyConnection says whether a connection that was made earlier is still trusted. Beside an error, it goes by the CAs alone.
 func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 	switch {
 	case versions[o.MinVersion] == 0:
@@ -95,7 +95,7 @@ func (s *server) current(*tls.ClientHelloInfo) (*tls.Config, error) {
 	defer s.mu.Unlock()
 	revoked, err := s.revoked.load()
 	if err != nil { // the last good list will not do: this one may have been meant to shut someone out
-		return nil, err
+		return s.withoutLists(), err
 	}
 	now := contents{s.pair.Latest(), s.cas.Latest(), revoked}
 	if now == s.made {
@@ -103,7 +103,7 @@ func (s *server) current(*tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	if revoked != nil {
 		if err := revoked.checkSignatures(now.cas); err != nil {
-			return nil, err
+			return s.withoutLists(), err
 		}
 	}
 	s.made, s.config = now, &tls.Config{
@@ -118,6 +118,11 @@ func (s *server) current(*tls.ClientHelloInfo) (*tls.Config, error) {
 		s.config.ClientAuth, s.config.ClientCAs, s.config.VerifyConnection = tls.RequireAndVerifyClientCert, now.cas.Pool, now.verify
 	}
 	return s.config, nil
+}
+
+// withoutLists is good for no handshake, but keeps a bad list from holding up the removal of a CA.
+func (s *server) withoutLists() *tls.Config {
+	return &tls.Config{VerifyConnection: contents{cas: s.cas.Latest()}.verify}
 }
 
 // verify refuses a client if any of its chains has a revoked certificate, or none ends at a trusted CA.

@@ -45,7 +45,7 @@ func (s *Frontend) closeRevoked() {
 			var refusal error
 			if shown.expired(now) {
 				refusal = errExpired
-			} else if err == nil && shown.checked != config {
+			} else if config != nil && shown.checked != config {
 				shown.checked, refusal = config, config.VerifyConnection(tls.ConnectionState{VerifiedChains: shown.chains})
 			}
 			if refusal != nil {

@@ -81,6 +81,28 @@ func TestRemovingACAClosesItsClientsConnections(t *testing.T) {
 	}
 }
 
+func TestABadListHoldsUpNoRemovalOfACA(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(30*time.Second, cancel).Stop() // at a deadline, the server would end the stream too
+	ca := certstest.NewCA(t)
+	files, address := serveWithCA(t, ca)
+	stream, err := pb.NewWatchClient(dial(t, clientv3.Config{TLS: ca.Client(ca.Issue("alice"))}, address).ActiveConnection()).Watch(ctx)
+	must(t, err)
+	watch := func() {
+		must(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+		must(t, errorOf(stream.Recv()))
+	}
+	watch()
+	must(t, os.WriteFile(files.ClientCRLFile, []byte("half a list"), 0o600))
+	time.Sleep(3 * time.Second) // in which that alone must close nothing
+	watch()
+	must(t, os.Rename(certstest.NewCA(t).CertFile, files.TrustedCAFile))
+	if _, err := stream.Recv(); err == nil || ctx.Err() != nil {
+		t.Errorf("the stream went on: %v", err)
+	}
+}
+
 func TestAProxyTakesUpNewFilesForTheNodes(t *testing.T) {
 	t.Parallel()
 	old, ca := certstest.NewCA(t), certstest.NewCA(t)
