@@ -9,8 +9,12 @@
 
 **Cost.** One more get in each check of the identity. To look at a closed original's data, use `cairn restore`, or the new home. A read-only node does not notice a closing by 13136ef0, which left the head open.
 
-**Still open: the original is deleted first.** In one run a cluster stops, its prefix is emptied by mistake, and a copy is put back. In the other it moves before that.
-Every object, name and endpoint is the same in both, and nothing there names the new home. The command must adopt the first, so it does the second.
-`TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted` is marked.
+**The original is deleted first.** In one run a cluster stops, its prefix is emptied by mistake, and a copy is put back. In the other it moves before that.
+Every object, name and endpoint is the same in both, and nothing there names the new home. That was taken to show that no fix was possible.
+But the command need not adopt either unasked. It now refuses both without `--assume-no-original`, as it did an empty prefix. The cost is that flag, for a prefix that was put back or an identity that was rewritten.
+`TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted` was marked.
+
+**Still open: directories.** A copy whose closed original has been deleted looks like a directory that was renamed. That is plain use of a single node, so it needs no flag.
+`TestACopyOfADirectoryIsNotAdoptedOnceItsClosedOriginalHasBeenDeleted` is marked.
 
 **Tests.** `TestAReadOnlyNodeDoesNotServeAnOriginalThatHasMoved` in test/recovery, and `TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted` in internal/storage/archive/identity.

@@ -416,7 +416,7 @@ func TestANodeGoesOnAfterARecoveryThatFindsNoChunkUnderTheNewKey(t *testing.T) {
 	s.upload(earlier)
 	s.requireNoStart(n, head.RolledBack)
 	s.succeed("", "recover", "--yes", "--accept-loss")
-	s.succeed("", "adopt")
+	s.succeed("", "adopt", "--assume-no-original")
 	s.must(n.Start())
 	s.writeSome("after")
 }

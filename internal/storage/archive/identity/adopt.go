@@ -88,6 +88,8 @@ func Adopt(ctx context.Context, a *archive.Archive, o AdoptOptions) (Adoption, e
 	case !c.isCopy:
 		_, err = Ensure(ctx, a, v.Cluster)
 		return Adoption{Cluster: v.Cluster, Admitted: true}, err
+	case c.home() == location(a) && !o.AssumeNoOriginal:
+		err = cmp.Or(checkAtRest(ctx, a, v), errors.New("these objects have been put back or rewritten, and cannot show whether the cluster has moved from here since"))
 	}
 	switch {
 	case err == nil:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/memory"
@@ -14,7 +13,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
-	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
@@ -41,8 +39,18 @@ func putBackAfterAMove(t *testing.T, deletingFirst bool) {
 func TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted(t *testing.T) { putBackAfterAMove(t, false) }
 
 func TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted(t *testing.T) {
-	known.Bug(t, "moves-10", "it is adopted")
 	putBackAfterAMove(t, true)
+}
+
+func TestACopyOfADirectoryIsNotAdoptedOnceItsClosedOriginalHasBeenDeleted(t *testing.T) {
+	known.Bug(t, "moves-10", "it is adopted")
+	h := newHomeAt(t, "file:///old")
+	p := places{"file:///old": h.store, "file:///new": h.copyTo(h.newStore(), ""), "file:///copy": h.copyTo(h.newStore(), "")}
+	Must(adopt(p.open("file:///new"), AdoptOptions{}))
+	delete(p, "file:///old")
+	if _, err := adopt(p.open("file:///copy"), AdoptOptions{}); err == nil {
+		t.Error("it is adopted")
+	}
 }
 
 // An earlier home keeps the chunks that have expired since, and a recovery would ask for their key.
@@ -135,9 +143,7 @@ func TestOnlyTheClosingOfAnEarlierHomeIsMended(t *testing.T) {
 
 func TestAnOriginalIsFoundThoughItsPathMustBeEscaped(t *testing.T) {
 	for _, url := range []string{"file:///data%0D/bucket", "file:///100%2541/bucket", "file:///disk%231/bucket"} {
-		h := &home{T: t}
-		h.store = h.newStore()
-		Must(bootstrap.Init(t.Context(), openAt(h.store, url), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1}))
+		h := newHomeAt(t, url)
 		p := places{url: h.store, "file:///copy": h.copyTo(h.newStore(), "")}
 		Must(adopt(p.open("file:///copy"), AdoptOptions{}))
 		p.requireOnlyHome(t, "file:///copy")

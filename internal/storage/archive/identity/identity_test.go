@@ -34,10 +34,12 @@ type home struct {
 	identity uint64
 }
 
-func newHome(t *testing.T) *home {
+func newHome(t *testing.T) *home { return newHomeAt(t, homeURL) }
+
+func newHomeAt(t *testing.T, url string) *home {
 	h := &home{T: t}
 	h.store = h.newStore()
-	a := openAt(h.store, homeURL)
+	a := openAt(h.store, url)
 	_, err := bootstrap.Init(t.Context(), a, head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1})
 	h.check(err)
 	h.identity, err = Read(t.Context(), a, homeCluster)
