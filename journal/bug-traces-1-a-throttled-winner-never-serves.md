@@ -41,7 +41,11 @@ A takeover still needs two reads where it needed one. In six runs of that test s
 
 **Cost.** The first check after a failed read takes its trips in turn. A read that keeps failing beside sound records is sent up to twenty times a second.
 
-**Not mended.** At one read a second some simulated takeovers still do not end, as with 13136ef0. In the one that was traced to its end, the listing of the records took each read, and left none for a record that had changed.
+**Third fix.** At one read a second, some takeovers among three voters still did not end. The listing of the records took a read, and a changed record was given up after 0.7 s, just before the next was allowed.
+The last two records that a call needs are now tried for over 2 s. In 500 seeds the median gap was 2.3 s, and the worst 5.8 s. It costs 2 s more to learn that such a record cannot be read.
+
+**Not mended.** Without voters, at one read a second and with clients waiting, a simulated standby may win and not serve within 90 s. A trace shows its own checks of the head overlapping, and taking each other's reads.
+One check at a time is left to try. With one client, six real standbys of six served within 14 s.
 
 **Tests.** `TestAThrottledStandbyTakesOver` and `TestTheLastOfTwoVotersTakesOverOnAThrottledBucket` in test/sim, each with a planted mistake. The first one's first draft allowed two reads a second, and it has the finder's three.
-`TestOneOfThreeVotersTakesOverAtOneReadASecond` in test/sim shows what is left, and is marked as expected to fail.
+`TestOneOfThreeVotersTakesOverAtOneReadASecond` has one too. `TestAStandbyTakesOverAtOneReadASecond` shows what is left, and is marked as expected to fail.

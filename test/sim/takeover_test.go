@@ -87,12 +87,23 @@ func TestTheLastOfTwoVotersTakesOverOnAThrottledBucket(t *testing.T) {
 
 // Most seeds take about two seconds.
 func TestOneOfThreeVotersTakesOverAtOneReadASecond(t *testing.T) {
-	known.SlowBug(t, "traces-1", "(?s)does not serve.*to finish taking over")
 	tellTimes(t, 100, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		old.kill()
 		w.readsPerSecond = 1
 		w.awaitService(60*second, w.others(old)...)
+		w.readsPerSecond = 0
+		old.start()
+	})
+}
+
+func TestAStandbyTakesOverAtOneReadASecond(t *testing.T) {
+	known.SlowBug(t, "traces-1", "(?s)does not serve.*to finish taking over")
+	tellTimes(t, 30, usualPlan(2, 1), func(w *world) {
+		old := w.holder()
+		old.kill()
+		w.readsPerSecond = 1
+		w.awaitService(90*second, w.others(old)...)
 		w.readsPerSecond = 0
 		old.start()
 	})

@@ -27,6 +27,9 @@ import (
 const (
 	// recordAttempts is how often one call tries a record. Among a thousand some always fail.
 	recordAttempts = 5
+	// The last few that it cannot do without get recordRounds of those attempts, which outlast the wait for a read at one a second.
+	recordRounds = 4
+	fewRecords   = 2
 	// recordPause lies between those. A bucket that throttles thus gets to allow the read that is owed.
 	// If the call failed instead, the next one's listing would use that read up.
 	recordPause = 125 * time.Millisecond
@@ -167,6 +170,10 @@ func (a *Roster) readNodes(ctx context.Context, cluster uint64, except string, d
 		}
 	}
 	nodes = append(nodes, read...)
+	for round := 1; round < recordRounds && 0 < len(failed) && len(failed) <= fewRecords && ctx.Err() == nil; round++ {
+		read, failed = a.readEachNode(ctx, cluster, slices.Sorted(maps.Keys(failed)))
+		nodes = append(nodes, read...)
+	}
 	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
 	if len(failed) > 0 {
 		return nodes, failed[slices.Min(slices.Collect(maps.Keys(failed)))]
@@ -182,7 +189,7 @@ func (a *Roster) readEachNode(ctx context.Context, cluster uint64, names []strin
 		err  error
 	}
 	// If more fail than this, the bucket is down or throttles, and the caller should pause.
-	failuresMax := 2 + len(names)/10
+	failuresMax := fewRecords + len(names)/10
 	for attempt := 1; ; attempt++ {
 		failed = map[string]error{}
 		_ = ordered.Run(ctx, ordered.Limits{Items: a.config.Parallelism}, names, nil, func(ctx context.Context, name string) (answer, error) {
