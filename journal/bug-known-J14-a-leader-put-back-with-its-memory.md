@@ -21,4 +21,7 @@ If they had lost it meanwhile, it closed the epoch by itself, with its own log.
 
 **A second reader** tried to tell each pair of runs apart, and refuted neither.
 
+**A third reading** found that each pair is alike only while the write is in no chunk. From its upload until a head names it, the bucket has a trace. A winner that was away or has just started [now inherits that chunk](bug-known-N13-a-rollback-with-the-records.md#chunks-of-the-heads-own-leader).
+An ordinary failover does not look for it, and nor does a leader for a chunk that it has forgotten. Neither was built: the first adds listings to every failover under load, and both leave the second before the upload as it is.
+
 **Tests.** The stories of amnesia_test.go in test/sim, six planted mistakes, and a model in test/model/putback. The seeds are in [N13](bug-known-N13-a-rollback-with-the-records.md).

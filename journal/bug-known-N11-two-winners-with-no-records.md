@@ -11,7 +11,10 @@
 **Fix.** [N13](bug-known-N13-a-rollback-with-the-records.md)'s, which has the cost. A winner that has made no entry knows that an entry of its epoch is another's.
 To halt is not enough: to any later bidder, that chunk is one which the head's holder did not live to name. So the second winner's record tells of the entry, and stops them too.
 
-**Still open.** The first winner has left no chunk. Or the second dies before it has looked and told: in the other run it made that chunk itself.
+**A third reading** took the case in which the second winner dies before it has looked and told. In the other run it made that chunk itself, so nobody may halt.
+But the two runs need not be told apart: to inherit the chunk is right in both. The next winner now does, and `TestASecondWinnersSuccessorInheritsTheFirstOnesChunks` shows it.
+
+**Still open.** The first winner's writes that are in no chunk. That reading did not refute the two runs. A chunk or an index with only inherited entries is no trace, since an interrupted recovery leaves the same.
 
 **Tests.** `TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecordsAreDeleted` and `TestNobodyTakesOverFromASecondWinnerThatHasFoundTheFirstOnesChunk` in test/sim, each with a planted mistake, and a model in test/model/putback.
 `TestASecondWinnerConfirmsNothingThoughTheFirstHasLeftNoChunk` is marked.

@@ -42,12 +42,25 @@ Both runs now halt, and a recovery keeps every write.
 
 **Cost.** One listing beside a takeover's second trip, and two as a node starts. At three reads a second, the simulation's median failover went from 0.23 to about 0.53 s.
 
+## Chunks of the head's own leader
+
+**How it showed.** Only the head's own leader had flushed since, and made no index. With three real nodes whose head, records and disks were put back, the writes in those chunks were lost, and their revisions were used again.
+
+**Why nobody halts.** In another run that leader uploaded them, and died before it named them. The model shows a sound cluster halting. A chunk's stamp could tell the two apart only if no clock ever jumped, and its time in the bucket only if no put landed late.
+
+**Fix** (`protocol/tail.go`). A winner takes such chunks for one more log. If it was away, has just started, or has no entry of its predecessor's, its look finds them too. It inherits those that go on from its log by their checksums.
+So the chunks of another branch, a damaged one and a recovery's jump are passed over, and stop nothing.
+
+**What failed.** Voters that had been paused did not count as away: they heard what had waited in their sockets, and then made a quick takeover. A leader that is lost within 3 s of a pause now counts. That is a planted mistake.
+Those chunks first had a listing of their own. Every story passed, but a real standby at one read a second did not serve. They now share the look's.
+
+**Cost.** Three reads for each chunk that such a winner takes, and a listing for each further thousand entries in which one may begin. An ordinary failover makes none.
+
 **Still open.** Two kinds of run look like one in which the node must go on.
 
 - The later chunks are put back too, or none had been flushed. In the other run the others died as the node went away. `TestALeaderThatWasAwayHaltsThoughEveryTraceOfItsSuccessorIsGone` is marked.
-- Only the head's own leader has flushed since, and made no index, so under 16 chunks. In the other run it uploaded them, and its put of the head never landed.
-  A takeover could take such chunks for one more log. That was not built: it would keep those writes, and still lose the unflushed ones in silence.
+- The head's own leader confirmed more than its chunks hold, up to the first that is missing. Without voters, small chunks are inside the head until an index is made. In the other run it died as it uploaded those that are there.
 
-Nor is a trace found once the retention has deleted the objects that follow the older head.
+Nor is a trace found once the retention has deleted the objects that follow the older head. And a winner inherits no chunk that would replace entries of its own log.
 
-**Tests.** The stories of traces_test.go in test/sim, their planted mistakes, and two models in test/model/putback.
+**Tests.** The stories of traces_test.go and tail_test.go in test/sim, their planted mistakes, three models in test/model/putback, and `TestFlushedWritesSurviveThoughTheHeadTheRecordsAndEveryDiskArePutBack` in test/recovery.

@@ -9,6 +9,9 @@ To go on in the first is what these settings are for. Where the bucket has heard
 
 **A second reader** tried to tell the two runs apart, and did not refute this.
 
+**A third reading** found that they are alike only if no chunk has been uploaded since. One that the head did not name yet was passed over, and its writes were lost too.
+A winner that has just started [now inherits it](bug-known-N13-a-rollback-with-the-records.md#chunks-of-the-heads-own-leader). For the writes that are in no chunk, the argument stands.
+
 **Weighed, and not built.** A single node could jump to a random revision after each unclean reboot. That saves no write, but a watcher would list again and not miss the loss. It would also compact all history at every power cut.
 
 **Tests.** `TestTheOnlyVoterLosesNothingIfItsVolumeIsPutBackToASnapshot` and `TestATrustedDiskThatIsPutBackLosesNothing` in test/sim are marked.

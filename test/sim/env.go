@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -144,6 +145,17 @@ func (p *process) HasHistory(h head.Head, all []entry.Position, done func(bool, 
 
 func (p *process) TraceFlush(h head.Head, done func(entry.Position, error)) {
 	ask(p, done, func() (entry.Position, error) { return p.archive.TraceFlush(p.ctx, &h) })
+}
+
+func (p *process) TraceTail(h head.Head, beyond entry.Index, done func(protocol.Traces, error)) {
+	ask(p, done, func() (protocol.Traces, error) {
+		made, tail, err := p.archive.TraceTail(p.ctx, &h, beyond)
+		return protocol.Traces{Made: made, Tail: tail}, err
+	})
+}
+
+func (p *process) ReadTail(chunks []bucket.Object, after entry.Position, done func([]*entry.Entry, error)) {
+	ask(p, done, func() ([]*entry.Entry, error) { return p.archive.ReadTail(p.ctx, chunks, after) })
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

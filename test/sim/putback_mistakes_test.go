@@ -28,6 +28,16 @@ func init() {
 			{traces, "through = k.answered + 1", "through = len(requests)"}}},
 		mistake{name: "an attempt begins again if any of its reads fails", story: "TestTheLastOfTwoVotersTakesOver", edits: []edit{
 			{"replication/protocol/hedge.go", "if m.now < end {", "if m.now < end && false {"}}},
+		mistake{name: "a winner passes over chunks that the head does not name", story: "TestNodesThatWereAwayInherit", edits: []edit{
+			{"replication/protocol/tail.go", "l.bidLate || l.shown == 0 ||", ""}}},
+		mistake{name: "a second winner's follower passes over the first one's chunks", story: "TestASecondWinnersSuccessorInherits", edits: []edit{
+			{"replication/protocol/tail.go", " || l.log.last().Epoch < l.bidOver.Epoch", ""}}},
+		mistake{name: "a winner that has just woken counts on what waited in its sockets", story: "TestNodesThatWereAwayInherit", edits: []edit{
+			{traces, "|| justWoke ||", "|| justWoke && false ||"}}},
+		mistake{name: "a winner opens before it has read those chunks", story: "TestAThrottledWinnerInherits", edits: []edit{
+			{traces, "k.done && l.hasTail()", "k.done && (l.hasTail() || true)"}}},
+		mistake{name: "a record is given up before a read is allowed again", story: "TestOneOfThreeVotersTakesOverAtOneRead", edits: []edit{
+			{"storage/archive/roster/records.go", "recordRounds = 4", "recordRounds = 1"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{
 			{"storage/archive/successor.go", "if prefixes == nil {", "if true {"}}},
 		mistake{name: "an entry of a winner's own epoch is no trace", story: "TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecords", edits: []edit{

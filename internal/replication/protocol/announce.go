@@ -79,6 +79,7 @@ type win struct {
 	announcement announcement
 	announced    bool // that has passed, and so has the look for a rival's chunks
 	look         look
+	tail         tail
 	counter      uint64
 	listed       bool
 	// afterNotice says that the records were read after its notice had landed, and had no other.
@@ -105,7 +106,7 @@ func (l *leader) announceWin() {
 	}
 	if l.announce(&w.announcement, w.counter) && alone {
 		if w.announced = true; !l.opened() {
-			l.Propose(entry.Body{})
+			l.open()
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (l *leader) traceWin() bool {
 			}
 		})
 	}
-	return k.done
+	return k.done && l.hasTail()
 }
 
 // lookIsDue lets the records go first, since the bucket may be throttling: the first attempt follows their read
@@ -142,6 +142,11 @@ func (m *Machine) traces(copies int, singly bool) []request {
 		parts = [][]entry.Index{{0, 1}}
 	}
 	for _, h := range m.headsToTrace() {
+		if l := m.leader; l != nil && l.mayLackTail() { // which takes the place of the first listing
+			if requests, parts = append(requests, l.traceTail(copies, h)), nil; wide {
+				parts = [][]entry.Index{{1}}
+			}
+		}
 		for _, thousands := range parts {
 			ask(m.noteMade, func(done func(entry.Position, error)) { m.env.TraceSuccessor(h, thousands, done) })
 		}
@@ -190,7 +195,9 @@ func (m *Machine) mayHaveMissedFlushes() bool {
 	if m.leader != nil {
 		return !m.leader.opened() && m.bidLate
 	}
-	return !m.mayPutHead() || m.vacancy != nil && m.now >= m.vacancy.since+2*m.commonSilence
+	v := m.vacancy
+	justWoke := v != nil && m.stalled <= v.since && v.since < m.stalled+m.BucketTimeout // what it has heard since may have waited in a socket
+	return !m.mayPutHead() || justWoke || v != nil && m.now >= v.since+2*m.commonSilence
 }
 
 func (m *Machine) noteFlushed(tip entry.Position) {

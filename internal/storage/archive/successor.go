@@ -27,6 +27,23 @@ func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head, thousands []
 
 // successorsChunk returns the chunk that ends in that entry, or the zero Chunk.
 func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands []entry.Index) (head.Chunk, error) {
+	first := h.Tip.Index + 1
+	var prefixes []string
+	for _, n := range thousands {
+		prefixes = append(prefixes, thousandPrefix(h.Cluster, first/1000+n))
+	}
+	if prefixes == nil {
+		prefixes = []string{fmt.Sprintf("%s%016d-", objname.Folder(objname.ChunksPrefix, h.Cluster), first)}
+	}
+	lists, err := collect(ctx, a, prefixes, a.List)
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	return a.successorAmong(ctx, h, slices.Concat(lists...))
+}
+
+// successorAmong is successorsChunk, once its listings are made.
+func (a *Archive) successorAmong(ctx context.Context, h *head.Head, listed []bucket.Object) (head.Chunk, error) {
 	// A chunk may hold only what was inherited. So do those of a recovery that was interrupted, and one that was undone adds only its jump.
 	// One that is older than the tip, and does not follow it, is left over from a branch that was abandoned before.
 	tipWall := h.Index.Wall
@@ -36,28 +53,24 @@ func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands [
 	madeSince := func(c head.Chunk, at entry.Position) bool {
 		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, at.Revision) && (c.After == h.Tip || c.Wall >= tipWall)
 	}
-	folder, first := objname.Folder(objname.ChunksPrefix, h.Cluster), h.Tip.Index+1
-	var prefixes []string
-	for _, n := range thousands {
-		prefixes = append(prefixes, fmt.Sprintf("%s%013d", folder, first/1000+n))
-	}
-	if prefixes == nil {
-		prefixes = []string{fmt.Sprintf("%s%016d-", folder, first)}
-	}
-	next, err := a.findLaterChunk(ctx, h, prefixes, func(c head.Chunk) bool { return c.After == h.Tip || madeSince(c, h.Tip) })
+	next, err := a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return c.After == h.Tip || madeSince(c, h.Tip) })
 	if err != nil || next.Last.Index == 0 || madeSince(next, h.Tip) {
 		return next, err
 	}
-	return a.findLaterChunk(ctx, h, []string{folder}, func(c head.Chunk) bool { return madeSince(c, c.After) })
+	if listed, err = a.List(ctx, objname.Folder(objname.ChunksPrefix, h.Cluster)); err != nil {
+		return head.Chunk{}, err
+	}
+	return a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return madeSince(c, c.After) })
+}
+
+// thousandPrefix is that of the chunks which begin in the nth thousand of entries.
+func thousandPrefix(cluster uint64, n entry.Index) string {
+	return fmt.Sprintf("%s%013d", objname.Folder(objname.ChunksPrefix, cluster), n)
 }
 
 // findLaterChunk returns the first sound chunk beyond h's tip which a later epoch wrote and which is wanted, or the zero Chunk.
-func (a *Archive) findLaterChunk(ctx context.Context, h *head.Head, prefixes []string, wanted func(head.Chunk) bool) (head.Chunk, error) {
-	lists, err := collect(ctx, a, prefixes, a.List)
-	if err != nil {
-		return head.Chunk{}, err
-	}
-	for _, o := range slices.Concat(lists...) {
+func (a *Archive) findLaterChunk(ctx context.Context, h *head.Head, listed []bucket.Object, wanted func(head.Chunk) bool) (head.Chunk, error) {
+	for _, o := range listed {
 		if l, ours := objname.Parse(o.Name); !ours || l.Writer <= h.LastEpoch() || l.First <= h.Tip.Index {
 			continue
 		}

@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// Chunks beyond the tip, by a leader that the head tells of, prove no rollback: it may have died before it named them.
+// So they halt nobody. But they are a part of that leader's log, and a winner that has not followed it to its end
+// inherits those that go on from its own. They are harmless if they were never confirmed, and precious if they were.
+
+// A tail is what a winner inherits from such chunks.
+type tail struct {
+	chunks  []bucket.Object // that are yet to be read
+	entries []*entry.Entry  // that follow the log
+	reading bool
+	retryAt MonoTime
+}
+
+// mayLackTail reports whether this winner has a predecessor, and was away, has just started, or has no entry of that one's.
+func (l *leader) mayLackTail() bool {
+	return !l.opened() && l.bidOver.Epoch != 0 && (l.bidLate || l.shown == 0 || l.log.last().Epoch < l.bidOver.Epoch)
+}
+
+// Traces are what one listing shows of the thousand entries around the tip.
+type Traces struct {
+	Made entry.Position  // as from Env.TraceSuccessor
+	Tail []bucket.Object // the chunks that reach beyond the log
+}
+
+func (l *leader) traceTail(copies int, h head.Head) request {
+	return func(answered func(error)) {
+		hedge(copies, func(done func(Traces, error)) { l.env.TraceTail(h, l.log.last().Index, done) }, func(found Traces, err error) {
+			if found.Made.Index != 0 {
+				l.noteMade(found.Made)
+			}
+			if err == nil && !l.win.look.done {
+				l.win.tail.chunks = found.Tail
+			}
+			answered(err)
+		})
+	}
+}
+
+// hasTail reports whether the chunks that the look has listed are read. They may be large, so no read is hedged.
+func (l *leader) hasTail() bool {
+	t := &l.win.tail
+	if len(t.chunks) == 0 || t.reading || l.now < t.retryAt {
+		return len(t.chunks) == 0
+	}
+	after := l.log.last()
+	if n := len(t.entries); n > 0 {
+		after = t.entries[n-1].Position
+	}
+	t.reading = true
+	l.env.ReadTail(t.chunks, after, func(entries []*entry.Entry, err error) {
+		t.entries, t.reading, t.retryAt = append(t.entries, entries...), false, l.now+l.ProgressTimeout
+		if err != nil {
+			l.logger.Error("cannot serve before the chunks that follow the head are read", "error", err)
+			return
+		}
+		t.chunks = nil
+	})
+	return false
+}
+
+// open makes the epoch's first entry, after the tail.
+func (l *leader) open() {
+	if entries := l.win.tail.entries; len(entries) > 0 {
+		l.logger.Info("inheriting entries from chunks that the head does not name", "after", l.log.last(), "entries", len(entries))
+		l.accept(entries)
+		l.win.tail, l.opening = tail{}, l.log.last().Index+1
+		if l.change != nil {
+			l.change.through = l.opening
+		}
+	}
+	l.Propose(entry.Body{})
+}

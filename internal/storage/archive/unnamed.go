@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+)
+
+// This file reads the tail of a leader's log from chunks that the head does not name.
+
+// TraceTail is TraceSuccessor for the tip's own thousand. It also returns the chunks that reach beyond an index,
+// and that no later epoch wrote than h spans. The latest writer's come first.
+func (a *Archive) TraceTail(ctx context.Context, h *head.Head, beyond entry.Index) (entry.Position, []bucket.Object, error) {
+	listed, err := a.List(withoutRetries(ctx), thousandPrefix(h.Cluster, (h.Tip.Index+1)/1000))
+	if err != nil {
+		return entry.Position{}, nil, err
+	}
+	// Each later request is repeated by itself, or a bucket that throttles would never allow the last.
+	if c, err := a.successorAmong(ctx, h, listed); err != nil || c.Last.Index != 0 {
+		return c.Last, nil, err
+	}
+	chunks, err := a.listTail(ctx, h, beyond, listed)
+	return entry.Position{}, chunks, err
+}
+
+// listTail goes on from that listing to the thousand after the index, and to that after each chunk.
+func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index, listed []bucket.Object) (chunks []bucket.Object, err error) {
+	thousands := slices.Compact([]entry.Index{(h.Tip.Index + 1) / 1000, (beyond + 1) / 1000})
+	for i := 0; i < len(thousands); i++ {
+		if i > 0 {
+			if listed, err = a.List(ctx, thousandPrefix(h.Cluster, thousands[i])); err != nil {
+				return nil, err
+			}
+		}
+		for _, o := range listed {
+			l, ours := objname.Parse(o.Name)
+			if !ours || l.Writer > h.LastEpoch() || l.Writer < h.Tip.Epoch || l.Last <= h.Tip.Index {
+				continue
+			}
+			if l.Last > beyond {
+				chunks = append(chunks, o)
+			}
+			if next := (l.Last + 1) / 1000; !slices.Contains(thousands, next) {
+				thousands = append(thousands, next)
+			}
+		}
+	}
+	slices.SortFunc(chunks, func(x, y bucket.Object) int {
+		lx, _ := objname.Parse(x.Name)
+		ly, _ := objname.Parse(y.Name)
+		return cmp.Or(cmp.Compare(ly.Writer, lx.Writer), cmp.Compare(x.Name, y.Name))
+	})
+	return chunks, nil
+}
+
+// ReadTail returns the entries of those chunks that go on from a position without a gap: some, even with an error.
+// It passes over a chunk that cannot be opened, and the jump of a recovery that was undone.
+func (a *Archive) ReadTail(ctx context.Context, chunks []bucket.Object, after entry.Position) (tail []*entry.Entry, _ error) {
+	// No head names them, so their damage is none of the keeper's business.
+	aside := New(a.bucket, Options{Keys: a.opts.Keys, Parallelism: 1, Now: a.opts.Now, Sleep: a.opts.Sleep, Logger: a.opts.Logger})
+	for _, o := range chunks {
+		if l, _ := objname.Parse(o.Name); l.First > after.Index+1 || l.Last <= after.Index {
+			continue
+		}
+		var entries []*entry.Entry
+		c, err := aside.identifyChunk(ctx, o)
+		if err == nil && c.Last.Index != 0 && !entry.JumpedAhead(c.Last.Revision, after.Revision) {
+			entries, err = aside.EntriesAfter(ctx, c, after.Index)
+		}
+		switch {
+		case IsDamage(err), errors.Is(err, ErrGone), errors.As(err, new(crypt.Mismatch)):
+		case err != nil:
+			return tail, err
+		case len(entries) > 0 && entries[0].Follows(after):
+			tail, after = append(tail, entries...), c.Last
+		}
+	}
+	return tail, nil
+}

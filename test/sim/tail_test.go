@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+)
+
+// hideLastChunks has a leader confirm a few chunks through the bucket while the others are away, and die. Its record is
+// deleted and the head is put back, so the bucket is as if it had uploaded them and named none.
+func (w *world) hideLastChunks(away fault) (back func()) {
+	leader := w.holder()
+	w.idle = true
+	w.runFor(6 * second)
+	w.afterRenewal()
+	w.runFor(200 * ms)
+	last := w.head.Head
+	backs := []func(){w.isolate(leader)}
+	for _, n := range w.others(leader) {
+		backs = append(backs, away(w, n))
+	}
+	w.idle = false
+	w.finely("three chunks are named", func() bool { return len(w.head.Chunks) >= len(last.Chunks)+3 })
+	w.idle = true
+	leader.kill()
+	w.runFor(second)
+	w.expect(w.head.Index == last.Index && w.head.InlineBytes() == 0, "no index has been made, and each chunk has its object")
+	w.expect(w.objects.Delete(context.Background(), objname.Node(last.Cluster, leader.name)) == nil, "a record can be deleted")
+	w.replaceHead(head.Version{Head: last})
+	w.forked = true
+	return func() {
+		for _, back := range backs {
+			back()
+		}
+		leader.wipeDisk()
+		leader.start()
+		w.idle = false
+		w.runFor(second)
+		w.awaitService(3*w.config.Lease, w.others(leader)...)
+	}
+}
+
+func tailPlan() plan {
+	p := rollbackPlan(3)
+	p.policy.IndexChunks = 1000
+	return p
+}
+
+func TestNodesThatWereAwayInheritTheChunksThatAnOlderHeadDoesNotName(t *testing.T) {
+	t.Parallel()
+	for i, away := range []fault{pause, cutOff, kill} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			tell(t, tailPlan(), func(w *world) {
+				back := w.hideLastChunks(away)
+				back()
+				w.runFor(3 * second)
+			})
+		})
+	}
+}
+
+func TestAThrottledWinnerInheritsTheChunksThatTheHeadDoesNotName(t *testing.T) {
+	tell(t, tailPlan(), func(w *world) {
+		back := w.hideLastChunks(cutOff)
+		w.readsPerSecond = 5
+		back()
+	})
+}
+
+// The second winner dies before it has looked. To its followers, it has made those chunks itself.
+func TestASecondWinnersSuccessorInheritsTheFirstOnesChunks(t *testing.T) {
+	p := usualPlan(7, 7)
+	p.bucketLatency, p.requestGap, p.policy.IndexChunks = 20*ms, 50*ms, 1000
+	tell(t, p, func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(6 * second)
+		w.afterRenewal()
+		last := w.head
+		old.kill()
+		rest := w.others(old)
+		late, _ := w.holdUpABid(8*second, rest)
+		cutOff(w, late)
+		w.finely("another has won", func() bool { return w.holder() != old })
+		first := w.holder()
+		w.expect(first != late, "the bid is held up")
+		w.isolate(first)
+		rest = slices.DeleteFunc(rest, func(n *node) bool { return n == first || n == late })
+		for _, n := range rest {
+			cutOff(w, n)
+		}
+		w.awaitService(3*second, first)
+		first.kill()
+		w.runFor(100 * ms)
+		w.erase(last.Head, late, objname.NodesPrefix)
+		w.replaceHead(last)
+		w.forked = true
+		w.until("the bid has landed", func() bool { return w.holder() == late })
+		w.clearWeather()
+		late.weather.refusesLists = true
+		w.until("it is followed", func() bool { return rest[0].process.replica.Route().Leader == late.name })
+		w.runFor(200 * ms)
+		late.kill()
+		w.awaitService(w.config.Lease, rest...)
+	})
+}
