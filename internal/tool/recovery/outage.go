@@ -13,20 +13,37 @@ import (
 // until its read lease does. From here it looks the same as one that is dead. Nodes that stop, or stand still
 // for a leader lease, do neither without the bucket: see outage.go and readlease.go in package protocol.
 
-// outageLease returns for how long after their last put the unheard nodes may go on confirming writes, if they can serve at all.
+// mayRun returns the unheard nodes, and those that may still be serving with them. A log that a later process
+// saved does not show that the first has ended: its disk may be a snapshot of one that is still in use.
+func (r *roll) mayRun() []string {
+	unheard := r.unheard()
+	if len(unheard) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(r.names(), func(name string) bool {
+		n := r.record(name)
+		stopped := n.Halted || n.Left
+		if r.sound {
+			stopped = !r.head.Voters.Names(name) || r.head.Voters.Contains(n.Member)
+		}
+		return stopped && !slices.Contains(unheard, name)
+	})
+}
+
+// outageLease returns for how long after their last put those nodes may go on confirming writes, if they can serve at all.
 func (r *roll) outageLease() (_ time.Duration, mayServe bool) {
-	unheard, longest := r.unheard(), r.head.Keep.OutageLease
+	running, longest := r.mayRun(), r.head.Keep.OutageLease
 	for _, n := range r.records {
 		longest = max(longest, n.Settings.OutageLease)
 	}
 	if !r.sound {
-		if len(unheard) < 2 { // which is the smallest quorum
+		if len(running) < 2 { // which is the smallest quorum
 			return 0, false
 		}
 		return max(longest, protocol.DefaultOutageLease), true
 	}
-	leads := slices.Contains(unheard, r.head.Holder.Name) || r.head.Award.ID != 0 // any voter may be an heir
-	voters := slices.DeleteFunc(unheard, func(name string) bool { return !r.head.Voters.Names(name) })
+	leads := slices.Contains(running, r.head.Holder.Name) || r.head.Award.ID != 0 // any voter may be an heir
+	voters := slices.DeleteFunc(running, func(name string) bool { return !r.head.Voters.Names(name) })
 	if !leads || len(voters) < max(r.head.Quorum, 2) { // an only voter stops with its leader lease
 		return 0, false
 	}
@@ -52,6 +69,6 @@ func (p *Plan) awaitOutageLease(ctx context.Context, o Options) error {
 	default:
 		advice += ". To wait only for their writes, which end with --outage-lease, give --accept-stale-reads"
 	}
-	o.Logger.Warn("the nodes that are given up may only be cut off, and still be serving, so this waits until they must have stopped. "+advice, "nodes", unheard, "for", outlast(lease))
+	o.Logger.Warn("the nodes that are given up may only be cut off, and still be serving, so this waits until they must have stopped. "+advice, "nodes", unheard, "or_earlier_processes_of", slices.DeleteFunc(p.roll.mayRun(), func(name string) bool { return slices.Contains(unheard, name) }), "for", outlast(lease))
 	return watchHead(ctx, p.archive, p.head, outlast(lease))
 }
