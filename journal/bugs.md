@@ -438,8 +438,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [chores-1](bug-chores-1-ondelete-over-an-earlier-install.md) Kubernetes refused `OnDelete` over an earlier install
 - [chores-2](bug-chores-2-an-override-that-stuck.md) `upgradeWhileNotReady` held for every later upgrade
 - [chores-3, chores-4](bug-chores-3-adopting-again-missed-a-second-branch.md) After a move, one check passed and another failed, both wrongly
-- [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy (open)
-- [chores-6, chores-7](bug-chores-7-a-copied-closing-ended-the-nodes.md) The original's closed head was copied to the new home, and ended its nodes
+- [chores-5](bug-chores-5-a-linked-directory-counted-as-a-copy.md) A directory that was reached through a link counted as a copy
+- [chores-7](bug-chores-7-a-copied-closing-ended-the-nodes.md) The original's closed head was copied to the new home, and ended its nodes
 - [chores-8](bug-chores-8-three-small-ones.md) Three small faults of the commands
 - [doors-1](bug-doors-1-paid-ahead-for-ever.md) Watches behind a proxy fell silent without end
 - [doors-2](bug-doors-2-an-observer-of-an-empty-election.md) An observer of an empty election missed winners in a failover
@@ -448,8 +448,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [doors-5](bug-doors-5-a-token-ends-amid-a-resume.md) A password that was set while etcd's Go client resumed its watches ended some for good
 - [doors-6](bug-doors-6-one-error-misled-the-check.md) One passing error gave `cairn check` a false verdict
 - [F93, the rest](bug-known-F93-the-bucket-has-dropped-the-stretch.md) A quiet watch that lags ends as compacted once the bucket has dropped that stretch (open)
-- [lag-1](bug-lag-1-a-dropped-voter-stays-ready.md) A node behind a slow link stays ready after it has lost its vote (open)
-- [tally-2](bug-tally-2-a-hung-disk-stopped-handshakes.md) A hung disk stops TLS handshakes (open)
+- [lag-1](bug-lag-1-a-dropped-voter-stays-ready.md) A node behind a slow link stays ready after it has lost its vote
+- [tally-2](bug-tally-2-a-hung-disk-stopped-handshakes.md) A hung disk stops TLS handshakes (open for nodes that ask for certificates)
 - [tally-3](bug-tally-3-a-bad-backlog-file-stalled-watches.md) One bad file in the leader's backlog left watches silent
 - [tally-4, tally-5](bug-tally-4-a-stalled-follower-kept-its-watchers.md) A follower that stood still kept its watchers in silence
 - [waits-1](bug-waits-1-observers-and-candidates-at-a-cut-off-node.md) A node that was cut off kept its observers and candidates waiting
@@ -459,13 +459,37 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [waits-5](bug-waits-5-a-watch-in-no-account.md) A stream's first watch passed over the error of finding its account
 - [weakened-a20](bug-weakened-a20-a-repeat-after-a-compaction.md) A repeat of a transaction whose reads had been compacted got no response (open in part)
 - [doors-7](bug-doors-7-readers-left-a-new-node.md) Clients that read serializably did not spread onto a new node
-- [keeps-1](bug-keeps-1-a-chunk-under-the-mount-point.md) A head names a chunk that was put under the mount point
+- [keeps-1](bug-keeps-1-a-chunk-under-the-mount-point.md) A head named a chunk that was put under the mount point
 - [paths-1](bug-paths-1-a-paused-reader-keeps-its-accounts-room.md) A paused client keeps its account's room for responses
 - [paths-3](bug-paths-3-an-empty-elections-observer-needs-the-bucket.md) An observer of an empty election that moves in an outage hears of no winner until the bucket is back
-- [tally-6](bug-tally-6-a-leaders-failed-disk-in-an-outage.md) In an outage, a leader whose disk fails stops all writes (open)
+- [tally-6](bug-tally-6-a-leaders-failed-disk-in-an-outage.md) In an outage, a leader whose disk failed stopped all writes
 - [tally-7](bug-tally-7-a-peer-vouched-for-unread-values.md) The last node that could read a value exited with 0
-- [tally-8](bug-tally-8-a-long-lease-ended-a-short-one.md) While nothing could commit, a long lease ends a short one of its stream (open)
+- [tally-8](bug-tally-8-a-long-lease-ended-a-short-one.md) While nothing could commit, a long lease ended a short one of its stream
 - [votes-4](bug-votes-4-followers-are-ready-at-a-handover.md) Followers are ready for a moment at a handover while a backlog drains
-- [wears-2](bug-wears-2-a-watch-ends-though-others-have-its-events.md) A watch ends as damaged, though two other nodes have its events
+- [wears-2](bug-wears-2-a-watch-ends-though-others-have-its-events.md) A watch ended as damaged, though two other nodes had its events
 - [wears-4](bug-wears-4-unread-json-watchers.md) JSON watchers that do not read get others' JSON watches ended (open)
-- [ends-2](bug-ends-2-one-rotten-value-drops-its-file.md) One rotten value in the cache costs the last copy of another (open)
+- [ends-2](bug-ends-2-one-rotten-value-drops-its-file.md) One rotten value in the cache cost the last copy of another
+- [K1, in part](bug-K1-one-seal-before-an-outage.md) One seal before an outage deposed a leader that had a quorum
+- [audit-1](bug-audit-1-a-recovery-beside-a-live-quorum.md) After one disk was put back, a recovery did not wait for a live quorum
+- [blips-1](bug-blips-1-a-brief-read-error-counted-as-damage.md) A brief read error of a `file://` bucket ended watches as damaged
+- [chores-6](bug-chores-6-a-copied-closing-halts-the-new-home.md) A job that still copies a closed original halts the new home (open in part)
+- [errands-1](bug-errands-1-a-switch-into-a-full-store.md) A switch stopped etcd for good though the cluster was full
+- [errands-2](bug-errands-2-an-interrupted-undo-could-not-be-taken-back.md) An undo that was interrupted in its first write could not be taken back
+- [errands-3](bug-errands-3-a-long-flush-interval-failed-the-tools.md) With a `--flush-interval` above the lease, backup, restore and undo failed
+- [errands-4](bug-errands-4-a-faster-predecessor-proved-the-present.md) After a failover to a slower clock, a backup or a restore passed without confirmed writes
+- [errands-5](bug-errands-5-a-time-that-two-leaders-stamped.md) A time that two leaders had stamped was restored with no warning
+- [errands-6](bug-errands-6-a-switch-advised-a-needless-import.md) `--switch` said to start over while the first run was still catching up
+- [errands-7](bug-errands-7-undo-could-not-empty-a-full-store.md) `cairn undo` could not empty a full store
+- [errands-8](bug-errands-8-a-revoked-user-during-an-import.md) Before the switch, the nodes served what was written after etcd had revoked the right
+- [fringe-1](bug-fringe-1-a-busy-token-ends-while-writes-have-stopped.md) A busy token ends at the other nodes while writes have stopped (open)
+- [fringe-2](bug-fringe-2-a-sign-in-outlasted-etcdctl.md) With users, etcdctl could not read at a node that had restarted while writes were stopped
+- [fringe-3](bug-fringe-3-two-read-only-nodes-and-one-password.md) etcd's Go client cannot use two read-only nodes with a password (open)
+- [fringe-4](bug-fringe-4-package-client-lost-a-first-watch.md) Package `client` lost a stream's first watches when its password was set
+- [fringe-5](bug-fringe-5-two-small-ones-in-settings.md) Two small bugs in settings (one is open)
+- [fringe-6](bug-fringe-6-the-host-changed-directory.md) An embedded node with a relative `DataDir` ended when its host changed directory
+- [fringe-7](bug-fringe-7-a-bad-list-held-up-a-removal.md) A bad list of revocations held up the removal of a CA
+- [fringe-8](bug-fringe-8-a-quiet-election-kept-its-callers.md) An idle `Observe`, or a waiting `Lock`, outlived its user's access
+- [homes-1](bug-homes-1-an-original-whose-path-must-be-escaped.md) `cairn adopt` left open an original whose path must be escaped
+- [homes-2](bug-homes-2-one-404-in-the-stores-own-form.md) One passing 404 in the store's own form ended a node or a backup
+- [homes-3](bug-homes-3-an-import-waited-for-room-for-ever.md) `cairn import --follow` waited for ever for room
+- [unrestored-1](bug-unrestored-1-a-stop-before-the-first-restore.md) A node that was stopped as it started exited with 0, and had the only copy
