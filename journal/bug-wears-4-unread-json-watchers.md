@@ -7,4 +7,6 @@ waited 20 s, and were ended with `too many bytes in flight`. gRPC was served.
 
 **Cause,** by reading. The gateway keeps a response's room until its JSON has been written, so the unread ones outlast the others' wait.
 
-**Not tried.** No test shows it yet.
+**Weighed.** To let a JSON watch wait without limit would turn an error into a silent stall. The fix of [paths-1](bug-paths-1-a-paused-reader-keeps-its-accounts-room.md) needs a ping, which HTTP/1 lacks. Nothing was built.
+
+**Test.** `TestJSONWatchersThatHardlyReadGetNoOthersWatchEnded` in test/e2e is marked, and needs `-known`.
