@@ -20,5 +20,7 @@ For copies-8 a saved log states which keys its node has retired. The recovery re
 
 **Cost.** A recovery with a file in the wrong order must be run again. If no node has saved a log it is not refused, and the nodes then say which key they refuse: move the head out of the prefix, and recover with their file.
 
+**A lead that did not show.** A node that is down while the key is changed back still counts the present one as retired. With real processes its saved log did not block the recovery: only a log that is up to date counts.
+
 **Tests.** `TestARecoveryKeepsTheNewKeyFirstThoughAnOldChunkWasPutBack` and `TestARecoveryGoesOnWithAChangeOfKeyOnlyIfSomeNodeHadBegunIt` in internal/storage/archive.
 `TestARecoveryRefusesAFileThatHasARetiredKeyFirst` in test/recovery replaces one that expected the guess. It requires the refusal, and then all that the other did.

@@ -16,6 +16,7 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -350,6 +351,15 @@ func TestARecoveryGoesOnWithAChangeOfKeyOnlyIfSomeNodeHadBegunIt(t *testing.T) {
 }
 
 func TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff(t *testing.T) {
+	recoverWithoutTheKeyOfABranch(t, false)
+}
+
+func TestARecoveryAsksForTheKeyOfABranchThoughACopyHasGivenItANewTime(t *testing.T) {
+	known.Bug(t, "homes-4", "got <nil>")
+	recoverWithoutTheKeyOfABranch(t, true)
+}
+
+func recoverWithoutTheKeyOfABranch(t *testing.T, copiedLast bool) {
 	l := newEncryptedLeader(t)
 	second := l.CopyBucket()
 	second.Opts.Keys = crypttest.Ring(t, "old")
@@ -363,6 +373,9 @@ func TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff(t *testing.T) {
 	l.Now = l.Now.Add(time.Minute)
 	later := objname.Chunk(second.Latest.Chunks[len(second.Latest.Chunks)-1])
 	l.Replace(later, second.Contents(later))
+	if cutOff := objname.Chunk(l.Latest.Chunks[len(l.Latest.Chunks)-1]); copiedLast {
+		l.Replace(cutOff, l.Contents(cutOff))
+	}
 	l.Replace(objname.Head, nil)
 	l.Opts.Keys = crypttest.Ring(t, "old")
 	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); !errors.Is(err, crypt.ErrWrongKey) {
