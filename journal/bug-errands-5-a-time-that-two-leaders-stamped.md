@@ -4,8 +4,13 @@
 
 **Cause.** The longest series of stamps in order is believed, which was the second leader's. The warning came only for a stamp that was corrected next to the answer.
 
-**Fix.** It also warns if any chunk before the answer has a later stamp, or any after it an earlier one, and names that chunk's revision. A stamp in the future is no rival.
+**Fix.** A time through which a clock has run at another place too is refused, and the error names both revisions. The entries' own count of time tells such a run from a jump over that time, which is passed over with a warning as before.
+At first the command only warned, and `undo --yes` then went on with the wrong state.
 
-**Why not the right state.** Two runs leave the same bucket: the second clock was 20 s behind, or the first was 20 s ahead. The promise for stamps that are out of order is a warning.
+**Why not the right state.** Two runs leave the same bucket: the second clock was 20 s behind, or the first was 20 s ahead.
 
-**Test.** `TestATimeThatTwoLeadersHaveStampedIsWarnedOf` in internal/storage/archive.
+**Cost.** Such a time needs `--revision`, even where the guess would have been right.
+
+**Left.** It goes by the stamps that end chunks. A second place within the very chunk in which the clock jumped gets at most the warning.
+
+**Test.** `TestATimeThatTwoLeadersHaveStampedIsRefused` in internal/storage/archive.

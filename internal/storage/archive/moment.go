@@ -178,12 +178,40 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 	outOfPlace := func(c head.Chunk) bool {
 		return c.Last.Index <= last && then+slack < c.Wall && c.Wall <= bounds.future || c.Last.Index > last && c.Wall < then-slack
 	}
-	if i := slices.IndexFunc(chunks, outOfPlace); i >= 0 {
-		a.opts.Logger.Warn("a leader's clock was wrong, so that time may also lie elsewhere in the history: check the result with `cairn inspect`, or give --revision", "near_revision", chunks[i].Last.Revision)
-	} else if corrected {
+	if slices.ContainsFunc(chunks, outOfPlace) {
+		if err := a.checkStampedOnce(ctx, chunks, at, last); err != nil {
+			return 0, err
+		}
+		corrected = true
+	}
+	if corrected {
 		a.opts.Logger.Warn("a leader's clock was wrong around that time, so the entries' times were worked out from those before and after")
 	}
 	return last, nil
+}
+
+// ErrAmbiguous says that clocks have run through a time twice. Nothing tells which of them was right.
+var ErrAmbiguous = errors.New("lies at two places in the history, since a leader's clock was wrong")
+
+// checkStampedOnce fails if a clock ran through that time anywhere but at the entry that was found. One that jumped over it did not.
+func (a *Archive) checkStampedOnce(ctx context.Context, chunks []head.Chunk, at time.Time, found entry.Index) error {
+	for i := 1; i < len(chunks); i++ {
+		before, after := chunks[i-1], chunks[i]
+		if before.Wall > at.UnixMilli() || after.Wall <= at.UnixMilli() || before.Last.Index <= found && found <= after.Last.Index {
+			continue
+		}
+		from, err := a.lastStamp(ctx, before)
+		to, toErr := a.lastStamp(ctx, after)
+		if err = errors.Join(err, toErr); err != nil && !IsDamage(err) {
+			return err
+		}
+		if err != nil || to.Wall-from.Wall <= to.Clock-from.Clock+stampSlack.Milliseconds() {
+			near := chunks[sort.Search(len(chunks)-1, func(i int) bool { return chunks[i].Last.Index >= found })]
+			return fmt.Errorf("%s %w: near revision %d, and near %d. Look at both with `cairn inspect`, and give --revision",
+				at.Format(time.RFC3339), ErrAmbiguous, before.Last.Revision, near.Last.Revision)
+		}
+	}
+	return nil
 }
 
 // trustedChunks returns the places of the longest series of chunks whose stamps

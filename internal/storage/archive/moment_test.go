@@ -3,7 +3,6 @@ package archive_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -155,7 +154,7 @@ func TestALeaderThatRenewsItsHeadHasLongerThanALeaseToFlush(t *testing.T) {
 	}
 }
 
-func TestATimeThatTwoLeadersHaveStampedIsWarnedOf(t *testing.T) {
+func TestATimeThatTwoLeadersHaveStampedIsRefused(t *testing.T) {
 	for _, secondLeads := range []int{8, 35} { // which decides whose stamps are believed
 		l := NewLeader(t, Small, Policy{})
 		l.Run(30, 3)
@@ -163,11 +162,9 @@ func TestATimeThatTwoLeadersHaveStampedIsWarnedOf(t *testing.T) {
 		l.Skew = -20 * time.Second
 		l.TakeOver()
 		l.Run(secondLeads, 3)
-		for before, want := range map[time.Duration]bool{15 * time.Second: true, 25 * time.Second: false} {
-			var said strings.Builder
-			a := Reopen(l.Reader(), func(o *Options) { o.Logger = slog.New(slog.NewTextHandler(&said, nil)) })
-			if _, _, err := a.RestoreAt(l.Ctx, RestorePoint{Time: handover.Add(-before)}); err != nil || strings.Contains(said.String(), "clock was wrong") != want {
-				t.Errorf("%v before a leader of %d s: %v, and it said %q", before, secondLeads, err, &said)
+		for before, want := range map[time.Duration]error{15 * time.Second: ErrAmbiguous, 25 * time.Second: nil} {
+			if _, _, err := l.Reader().RestoreAt(l.Ctx, RestorePoint{Time: handover.Add(-before)}); !errors.Is(err, want) {
+				t.Errorf("%v before a leader of %d s: %v", before, secondLeads, err)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func transient(err error) bool {
 		return false
 	}
 	for _, lasting := range []error{
-		ErrGone, ErrSpillTrimmed, ErrNotRetained, ErrHeadMoved, ErrWrongBucket, bucket.ErrNotFound, bucket.ErrNoBucket,
+		ErrGone, ErrSpillTrimmed, ErrNotRetained, ErrAmbiguous, ErrHeadMoved, ErrWrongBucket, bucket.ErrNotFound, bucket.ErrNoBucket,
 		bucket.ErrConditionFailed, codec.ErrCorrupt, codec.ErrUnknownVersion, errors.ErrUnsupported,
 	} {
 		if errors.Is(err, lasting) {
