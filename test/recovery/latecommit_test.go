@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+func TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater(t *testing.T) {
+	known.SlowBug(t, "audit-5", "it lacks a key")
+	s := startQuick(t, 3)
+	s.put(s.Nodes()[0], "key", "precious")
+	reconnect := s.cutFromBucket()
+	h, err := s.Head(s.ctx)
+	s.must(err)
+	var leader *cluster.Node
+	for _, n := range s.Nodes() {
+		if n.Name == h.Holder.Name {
+			leader = n
+		} else {
+			n.Pause()
+		}
+	}
+	c := clustertest.Client(t, leader.ClientAddress)
+	brief, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	_, _ = c.Delete(brief, "key") // which cannot commit yet
+	then := time.Now()
+	if shown, err := c.Get(s.ctx, "key", clientv3.WithSerializable()); err != nil || shown.Count != 1 {
+		t.Fatal(shown, err)
+	}
+	for _, n := range s.Others(leader) {
+		n.Resume()
+	}
+	reconnect()
+	s.writeSome("later")
+	said, err := s.cairn("", "restore", "--time", then.Format(time.RFC3339Nano), "--to", "file://"+t.TempDir()+"/drill")
+	if s.must(err); !strings.Contains(said, "holds 1 key") {
+		t.Error("it lacks a key that the leader showed after that time")
+	}
+}
