@@ -11,6 +11,7 @@ import (
 type dirLock struct {
 	file  uint64 // changes when the disk's files are replaced
 	boots uint64
+	stamp uint64
 	// original is the disk that was put aside, and its file, while the node runs on a wrong one.
 	original     *memfs.FS
 	originalFile uint64
@@ -20,6 +21,27 @@ type dirLock struct {
 func (n *node) lock() protocol.DirLock {
 	l := n.dirLock
 	return protocol.DirLock{File: l.file + 1, Held: 1 + l.file + l.boots<<32, HasBucket: n.w.config.Lock.HasBucket}
+}
+
+// readStamp and touchDisk keep the disk lease, as package node does.
+func (p *process) readStamp() {
+	if p.node.dirLock.stamp == p.node.lock().Held {
+		p.replica.PredecessorsGone()
+	} else {
+		p.aloneAt = p.now().Instant + protocol.DiskWait
+	}
+}
+
+func (p *process) touchDisk() {
+	n, now := p.node, p.now().Instant
+	if now < p.touchAt || n.diskFails || p.w.now < n.diskHangs {
+		return
+	}
+	if n.dirLock.stamp = 0; now >= p.aloneAt {
+		n.dirLock.stamp = n.lock().Held
+	}
+	p.touchAt = now + protocol.TouchInterval
+	p.replica.DiskTouched(now)
 }
 
 // drawAlone makes the plan one of a node that confirms from its disk, beside which a second may come and go.

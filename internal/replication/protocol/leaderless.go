@@ -299,7 +299,7 @@ func (m *Machine) waitingFor() string {
 		return "voters " + silent.String() + ": start or reconnect them, with their disks, and check each node's --peer-advertise. " +
 			"If a machine is gone for good, start an empty node under the same name (--name), which loses nothing. " +
 			"If that is not enough, this message will say what is; see docs/operate/recovery.md"
-	case a == nil || a.closedBy != stillOpen:
+	case a == nil || a.closedBy != stillOpen || m.awaitsPredecessor():
 		return "a takeover"
 	}
 	return "voters that still have their logs: too many disks were lost. `cairn recover` can go on without them, and may lose the last writes"

@@ -86,6 +86,7 @@ type Ack struct {
 	Restoring     bool   // or a guest: either way it must not vote
 	Leaving       bool
 	DiskFull      bool // its disk takes no more of the backlog
+	Diskless      bool // it has no disk lease, so this vouches for no read
 	ReachesBucket bool // it can, though the leader is ailing
 
 	Settings head.Settings // that it asks for; zero in most

@@ -28,7 +28,7 @@ type pendingRead struct {
 	exposed entry.Index // by the heads that had been put when it arrived
 	probe   uint64      // the first one sent after it arrived
 	at      MonoTime
-	done    func(committed entry.Index)
+	done    func(committed entry.Index) // nil unless a client waits
 }
 
 // ReadIndex calls done once the log is committed through an index and this leader is
@@ -36,7 +36,7 @@ type pendingRead struct {
 // nothing, if too many are waiting.
 //
 // The asker counts as having answered a probe. It must have sent its request
-// after the read began, to the leader that its Route gave.
+// after the read began and under its disk lease, to the leader that its Route gave.
 func (m *Machine) ReadIndex(asker head.Member, through entry.Index, done func(committed entry.Index)) bool {
 	l := m.leader
 	w := pendingRead{asker, through, l.exposed(), l.probe + 1, l.now, done}
@@ -103,7 +103,7 @@ func (l *leader) changeInDoubt() bool { return l.change != nil && l.change.inDou
 
 // vouchable reports whether the voters or the head seem to be there to vouch for reads.
 func (l *leader) vouchable() bool {
-	return l.hasReadLease() && l.quorumBacks() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
+	return l.hasReadLease() && l.quorumBacks() && l.disksBack() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
 		!l.bound() && l.now < l.headReads.answered+l.BucketTimeout
 }
 
@@ -114,9 +114,11 @@ func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
 	if len(voters) == 1 && !l.unrivalled() {
 		return false // it may have been replaced, though it has sealed nothing
 	}
-	answered := 0
+	answered, anyDisk := 0, w.done == nil || len(voters) == 1
 	for _, v := range voters {
-		if p := l.peerFor(v); v == l.Self || v == w.asker || p != nil && p.probe >= w.probe {
+		switch p := l.peerFor(v); {
+		case v == l.Self && !anyDisk && !l.HoldsDisk():
+		case v == l.Self, v == w.asker, p != nil && (p.diskProbe >= w.probe || anyDisk && p.probe >= w.probe):
 			answered++
 		}
 	}

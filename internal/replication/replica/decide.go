@@ -30,6 +30,8 @@ type Request struct {
 	// Age is how long the sender has had the request.
 	Age      time.Duration
 	Proposal *store.Proposal
+	// Diskless says that the sender has no disk lease, so that the request does not vouch for the leader.
+	Diskless bool
 }
 
 // A Reply answers a Request. There is none if the leader logs the request's id:
@@ -280,11 +282,15 @@ func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, l
 		// Even a compare that fails has read entries that may never commit.
 		through = r.newest().Position().Index
 	}
+	asker := from
+	if req.Diskless {
+		asker = head.Member{}
+	}
 	renewal := renews(req.Proposal)
 	if !renewal {
 		req = &Request{Serial: req.Serial} // so that the wait does not keep a large proposal in memory
 	}
-	waiting := r.ReadIndex(from, through, func(committed entry.Index) {
+	waiting := r.ReadIndex(asker, through, func(committed entry.Index) {
 		if renewal {
 			r.renewals.add(-1, r.now.Instant)
 		}

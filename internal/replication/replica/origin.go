@@ -359,6 +359,7 @@ func (r *Replica) send(c *Call) {
 }
 
 func (r *Replica) deliver(c *Call, req *Request) {
+	req.Diskless = !r.HoldsDisk()
 	c.attemptsInDoubt++
 	switch {
 	case r.route.Leader == r.Self.Name:

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"fmt"
 	"syscall"
 
@@ -28,4 +29,30 @@ func (l *Log) LockID() (file, held uint64) {
 		held = xxhash.Sum64(fmt.Append(nil, boot, stat.Dev, file))
 	}
 	return file, held
+}
+
+// Touch makes a stamp durable in the lock's file, which shows that this process still has the disk.
+// A disk that says that it is full has shown that too. Touch may run beside any other call.
+func (l *Log) Touch(stamp uint64) error {
+	lock, ok := l.lock.(osLock)
+	if !ok {
+		return nil
+	}
+	_, err := lock.WriteAt(binary.LittleEndian.AppendUint64(nil, stamp), 0)
+	if err == nil {
+		err = lock.Sync()
+	}
+	if isFull(err) {
+		return nil
+	}
+	return err
+}
+
+// Stamp returns that of the last Touch of this directory, or 0.
+func (l *Log) Stamp() uint64 {
+	var stamp [8]byte
+	if lock, ok := l.lock.(osLock); ok {
+		_, _ = lock.ReadAt(stamp[:], 0)
+	}
+	return binary.LittleEndian.Uint64(stamp[:])
 }
