@@ -188,7 +188,11 @@ func (l *leader) mayName(index entry.Index) bool { return !l.bound() || index <=
 func (l *leader) mayHaveHeir() bool { return l.bound() && (l.stallProbe != 0 || !l.hearsVoters()) }
 
 // stranded reports whether this leader can neither serve nor get free. If its voters have restarted, a takeover needs its seal.
-func (l *leader) stranded() bool { return l.bound() && l.now >= l.succession.heardAt+l.BucketTimeout }
+// Once no heir could follow it, it waits for as long as their return would let it answer reads.
+func (l *leader) stranded() bool {
+	onlyReads := !l.leased() && l.outageLeaseLeft() == 0 && l.hasReadLease()
+	return l.bound() && l.now >= l.succession.heardAt+l.BucketTimeout && !onlyReads
+}
 
 func (l *leader) noteLedWall() {
 	s := &l.succession
