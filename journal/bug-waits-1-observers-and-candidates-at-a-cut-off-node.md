@@ -7,12 +7,15 @@ Nobody else can win while that candidate renews its lease at another node.
 
 **Cause.** A node that is left behind ends its watch streams. These calls watch inside the node, where nothing ended them.
 
-**Fix.** Once a node has been left behind for as long as it would hold a write, 20 s, it ends each `Observe`, `Lock` and `Campaign` with `Unavailable`. It goes on trying to delete a waiter's key, until that works or the key has changed. A caller that asks again elsewhere before then keeps its place.
+**Fix.** Once a node has been left behind for as long as it would hold a write, 20 s, it ends each `Observe` with `Unavailable`.
 
-**What failed.** At first it tried that deletion only once. An independent test (paths-2) showed that the waiter's key then blocked the lock long after the cut had healed.
+**Tried, and undone.** It ended `Lock` and `Campaign` too. An independent test (paths-2) showed that it cannot then delete the waiter's key, which blocked the lock long after the cut had healed.
+
+**Tried again, and undone.** The node went on trying the deletion. Another independent test (queues-1) then got two holders. The waiter went on at another node with the same lease, by etcd's own mutex, which takes over its key without a put.
+It was told that it held, the cut healed, and the late deletion gave the lock to the next. To spare a key that has become the first is safe, but brings paths-2 back. So that half is open.
 
 **Turned down.** To end them with the watches, after 300 ms. Stock clients resume a watch and not these calls, so every short cut would become an error.
 
-**Cost.** A caller whose cut would have healed after more than 20 s now gets an error. If it does not ask again, its key stays until the cut heals or, should the node stop first, until its lease ends.
+**Cost.** An observer whose cut would have healed after more than 20 s now gets an error.
 
-**Tests.** `TestANodeThatIsLeftBehindSendsAwayObserversAndLeavesNoPlaceWithoutItsWaiter` in internal/server/etcdapi. `TestACandidateThatWasSentAwayKeepsItsPlaceIfItAsksAgain` beside it.
+**Tests.** `TestANodeThatIsLeftBehindSendsAwayObserversAndLeavesNoPlaceWithoutItsWaiter` in internal/server/etcdapi. `TestANodeThatIsLeftBehindSendsAwayItsCandidates` is marked.

@@ -3,7 +3,6 @@ package etcdapi_test
 import (
 	"bufio"
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.uber.org/zap"
@@ -109,58 +107,43 @@ func TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind(t 
 }
 
 func TestANodeThatIsLeftBehindSendsAwayObserversAndLeavesNoPlaceWithoutItsWaiter(t *testing.T) {
-	node, place := strandAnElection(t)
-	node.cut.Store(false)
-	eventually(t, "the place is given up", func() bool { return node.History.Current().Get(place) == nil })
-}
-
-func TestACandidateThatWasSentAwayKeepsItsPlaceIfItAsksAgain(t *testing.T) {
-	node, place := strandAnElection(t)
-	before := node.History.Current().Get(place)
-	must(node.Node.Submit(t.Context(), store.Proposal{Command: store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("e/winner")})}))
-	_, other := node.Serve(t, node.Node, etcdapi.Options{})
-	won := must(v3electionpb.NewElectionClient(dialFrom(t, 1, other)).Campaign(t.Context(), &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: 1}))
-	node.cut.Store(false)
-	time.Sleep(2 * time.Second) // for the first node's next attempt
-	if won.Leader.Rev != before.CreateRevision || node.History.Current().Get(place) == nil {
-		t.Error("it has lost its place:", won)
+	node, campaign := strandAnElection(t)
+	must(node.Submit(t.Context(), store.Proposal{Command: store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("e/winner")})}))
+	if err := <-campaign; err != nil {
+		t.Error(err)
 	}
 }
 
-// An islandNode is a cutNode that cannot write while it is cut off.
-type islandNode struct{ cutNode }
-
-func (n islandNode) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
-	if n.cut.Load() {
-		return store.Result{}, store.ErrRefused
+func TestANodeThatIsLeftBehindSendsAwayItsCandidates(t *testing.T) {
+	known.SlowBug(t, "waits-1", "the candidate still waits")
+	_, campaign := strandAnElection(t)
+	select {
+	case <-campaign:
+	case <-time.After(5 * time.Second):
+		t.Error("the candidate still waits")
 	}
-	return n.Node.Submit(ctx, p)
 }
 
-// strandAnElection leaves a node behind, which must send away an observer and a candidate.
-func strandAnElection(t *testing.T) (_ islandNode, place []byte) {
+// strandAnElection leaves a node behind until it has sent an observer away. A candidate has waited there too.
+func strandAnElection(t *testing.T) (_ *apitest.Node, campaign chan error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	node, name := islandNode{cutNode{apitest.NewNode(t), new(atomic.Bool)}}, []byte("e")
-	_, address := node.Serve(t, node, etcdapi.Options{WriteTimeout: 3 * time.Second})
+	t.Cleanup(cancel)
+	node, name := apitest.NewNode(t), []byte("e")
+	var cut atomic.Bool
+	_, address := node.Serve(t, cutNode{node, &cut}, etcdapi.Options{WriteTimeout: 3 * time.Second})
 	elections := v3electionpb.NewElectionClient(dialFrom(t, 1, address))
 	must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("e/winner"))}))
-	must(node.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 1, TTL: 600}}))
 	observer := must(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: name}))
 	must(observer.Recv())
-	campaign := make(chan error, 1)
-	go func() {
-		campaign <- failure(elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name, Lease: 1}))
-	}()
+	campaign = make(chan error, 1)
+	go func() { campaign <- failure(elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name})) }()
 	eventually(t, "both wait", func() bool { return node.Watchers() > 1 })
-	node.cut.Store(true)
+	cut.Store(true)
 	if err := failure(observer.Recv()); err == nil || !strings.Contains(err.Error(), "going on without this node") {
-		t.Error("the observer got", err)
+		t.Error(err)
 	}
-	if err := <-campaign; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
-		t.Fatal("the candidate got", err)
-	}
-	return node, []byte("e/1")
+	cut.Store(false)
+	return node, campaign
 }
 
 func watchJSONAs(t *testing.T, address, agent string) (nextLine func() string) {

@@ -133,8 +133,10 @@ func (s electionService) electedAt(ctx context.Context, q lockQueue, revision in
 // Observe sends each winner and all that it proclaims, unless compaction takes them first.
 func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, q := s.rememberCaller(stream.Context()), s.lockQueue(r.Name)
-	ctx, done := s.untilStranded(ctx)
-	defer done()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.observers.Store(&cancel, nil)
+	defer s.observers.Delete(&cancel)
 	heard := extension.Observed(ctx)
 	// A winner that the caller was told of, and that has not changed, has won ever since, so a quiet election needs no history.
 	if heard > 0 {

@@ -29,8 +29,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// withdrawTimeout bounds each attempt to leave a queue for a call that has failed, and withdrawPause comes between two.
-const withdrawTimeout, withdrawPause = 3 * time.Second, time.Second
+// withdrawTimeout bounds the attempt to leave a queue for a caller that gave up.
+const withdrawTimeout = 3 * time.Second
 
 // quickJoin is how long the read and the write that join a queue may take, and still stand in for
 // a read after them. The answer is linearizable either way, but a slow one is more likely to be outdated.
@@ -160,29 +160,12 @@ func withGrantID(ctx context.Context) context.Context {
 
 // withdraw undoes the put of a call that has failed, and returns the error for its caller.
 func (q lockQueue) withdraw(ctx context.Context, p waiter, put int64, failure error) error {
-	ctx = context.WithoutCancel(ctx)
-	try := func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, withdrawTimeout)
-		defer cancel()
-		_, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)})
-		return err
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
+	defer cancel()
+	if _, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)}); err != nil {
+		return frontend.ErrUnknown // the key may stay for as long as its lease, so the call was not simply refused
 	}
-	if try(ctx) == nil {
-		return failure
-	}
-	q.tasks.Go(func() { // or the key would block the queue long after this node can write again
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(q.running, cancel)()
-		for wait.Sleep(ctx, withdrawPause) == nil {
-			state := q.history.Current()
-			own := state.Get(p.key)
-			if state.Revision() >= put && (own == nil || own.ModRevision != put) || try(ctx) == nil {
-				return
-			}
-		}
-	})
-	return frontend.ErrUnknown // the key may stay for as long as its lease, so the call was not simply refused
+	return failure
 }
 
 // put writes a place's key. The write outlasts the caller, so that there is no place that
@@ -265,8 +248,6 @@ func withCompare(condition *pb.Compare, c store.Command) *pb.TxnRequest {
 
 // awaitFirst returns once nobody is ahead of p. synced says that this node's state has just been made linearizable.
 func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.ResponseHeader, error) {
-	waiting, done := q.untilStranded(ctx) // a read has a timeout of its own
-	defer done()
 	for ; ; synced = false {
 		state, _, err := q.read(ctx, 0, synced, mayRead(q.keys.Start, q.keys.End))
 		if err != nil {
@@ -287,7 +268,7 @@ func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.R
 		gone := func(key []byte) watch.Request {
 			return watch.Request{Range: entry.RangeOf(key, nil), Start: state.Revision() + 1, NoPut: true}
 		}
-		if err := q.watchEvents(waiting, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }, nil); err != nil {
+		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -390,24 +371,14 @@ func (q lockQueue) checkPermitted(ctx context.Context) error {
 	return nil
 }
 
-// untilStranded returns the context in which to observe an election, or to wait in a queue.
-func (s *Server) untilStranded(ctx context.Context) (_ context.Context, done func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	s.waits.Store(&cancel, nil)
-	return ctx, func() {
-		s.waits.Delete(&cancel)
-		cancel(nil)
-	}
-}
-
-// endStrandedWaits sends those callers away from a node which is left behind. Clients do not resume
-// these calls as they do watches, so they are kept for as long as a write would be.
-func (s *Server) endStrandedWaits() {
+// endStrandedObservers sends them away from a node which is left behind. Clients do not resume them as they do watches, so
+// they are kept for as long as a write would be. A waiter stays, since this node could not delete its key.
+func (s *Server) endStrandedObservers() {
 	for behind := time.Duration(0); wait.Sleep(s.running, patrolInterval) == nil; {
 		if !s.backend.Cluster().LeftBehind {
 			behind = 0
 		} else if behind += patrolInterval; behind >= s.options.WriteTimeout { // a pause of this process does not count
-			for end := range s.waits.Range {
+			for end := range s.observers.Range {
 				(*end.(*context.CancelCauseFunc))(errLeftBehind)
 			}
 		}

@@ -96,7 +96,7 @@ type Server struct {
 	stalled atomic.Pointer[chan struct{}]
 
 	guards    sync.Map // the set of each watch stream's *guard
-	waits     sync.Map // a set of *context.CancelCauseFunc: see untilStranded
+	observers sync.Map // the set of a *context.CancelCauseFunc for each Observe
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
 
@@ -166,7 +166,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 func (s *Server) Serve(l net.Listener) error {
 	go s.recheckWatches()
 	go s.endUnreadWatches()
-	go s.endStrandedWaits()
+	go s.endStrandedObservers()
 	go s.replicateTokens()
 	go s.useWatchersTokens()
 	go s.checkFreshness()
