@@ -493,3 +493,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [homes-2](bug-homes-2-one-404-in-the-stores-own-form.md) One passing 404 in the store's own form ended a node or a backup
 - [homes-3](bug-homes-3-an-import-waited-for-room-for-ever.md) `cairn import --follow` waited for ever for room
 - [unrestored-1](bug-unrestored-1-a-stop-before-the-first-restore.md) A node that was stopped as it started exited with 0, and had the only copy
+- [audit-2](bug-audit-2-an-idle-cluster-forgets-an-id.md) An idle cluster forgets a request id (open)
+- [audit-3](bug-audit-3-voters-without-their-volumes.md) Voters whose volumes had been moved answered reads with the past
+- [audit-4](bug-audit-4-an-heir-gave-up-its-reads.md) An heir gave up its reads after the outage lease
+- [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time (open)
+- [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) In a copy of the bucket, a branch can pass for an orphan (open)
+- [reuse-1](bug-reuse-1-a-reused-id-reads-a-compacted-value.md) A request id that is used again can read a compacted value (open)
