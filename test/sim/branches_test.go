@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/test/known"
@@ -13,12 +14,20 @@ import (
 
 // In these stories a head is put back, and the record that tells of it is hard to get at, or a second branch has begun.
 
+// expectNoSuccessor fails if a later leader has served. One that had overlooked the record would
+// lose no write in these stories, since it would inherit the chunks that the head no longer names.
+func (w *world) expectNoSuccessor(epoch entry.Epoch) {
+	w.expect(w.newest().Position().Epoch == epoch, "nobody has gone on from the older head")
+}
+
 // By then every other record is an hour newer. The operator who deletes it decides to do without.
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
+		epoch := w.head.Epoch
 		w.dieAfterWritesAlone(2, weather{cannotGet: objname.Node(w.head.Cluster, w.holder().name)})
 		w.bucketSkew += 2 * time.Hour
 		w.runFor(70 * second)
+		w.expectNoSuccessor(epoch)
 	})
 }
 
@@ -67,6 +76,7 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackThoughASecondBidFollowsTheFirst(t 
 		w.clearWeather()
 		w.idle, w.forked = false, true
 		w.runFor(2 * w.config.Lease)
+		w.expectNoSuccessor(last.Epoch)
 	})
 }
 
