@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
@@ -32,7 +35,7 @@ func verifyCommand() *cobra.Command {
 		if copied != nil {
 			return verifyBackup(cmd, copied)
 		}
-		if err = verifyBucket(cmd, a); head.IsLoss(err) {
+		if err = verifyBucket(cmd, a, verifyCluster); head.IsLoss(err) {
 			return err
 		}
 		return errors.Join(err, checkNewest(cmd, a))
@@ -49,7 +52,7 @@ func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup holds revisions %d to %d, the last written at %s\n",
 			max(s.Floor.Revision, 1), s.Tip.Revision, s.Written().UTC().Format(time.RFC3339))
-		if failed := verifyBucket(cmd, s.Archive); errors.Is(failed, backup.ErrExpired) && i+1 < len(stretches) {
+		if failed := verifyBucket(cmd, s.Archive, verify.Archive); errors.Is(failed, backup.ErrExpired) && i+1 < len(stretches) {
 			fmt.Fprintln(cmd.OutOrStdout(), "those expired before they could be checked")
 		} else {
 			err = errors.Join(err, failed)
@@ -58,8 +61,24 @@ func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
 	return err
 }
 
-func verifyBucket(cmd *cobra.Command, a *archive.Archive) error {
-	report, err := verify.Archive(cmd.Context(), a)
+// verifyCluster is verify.Archive, and also checks the objects that no head names and no backup has.
+func verifyCluster(ctx context.Context, a *archive.Archive) (verify.Report, error) {
+	report, err := verify.Archive(ctx, a)
+	if err != nil {
+		return report, err
+	}
+	for _, outcome := range []error{identity.Verify(ctx, a, report.Head.Cluster), revisions.Verify(ctx, a)} {
+		if damage, isDamage := errors.AsType[*archive.DamageError](outcome); isDamage {
+			report.Damaged = append(report.Damaged, damage)
+		} else {
+			err = errors.Join(err, outcome)
+		}
+	}
+	return report, err
+}
+
+func verifyBucket(cmd *cobra.Command, a *archive.Archive, check func(context.Context, *archive.Archive) (verify.Report, error)) error {
+	report, err := check(cmd.Context(), a)
 	out := cmd.OutOrStdout()
 	for _, damage := range report.Damaged {
 		fmt.Fprintln(out, damage)

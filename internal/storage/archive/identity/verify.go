@@ -1,0 +1,35 @@
+package identity
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// Verify returns an [archive.DamageError] if the record is missing or damaged, or its anchor is missing.
+// A whole copy passes, and so does a closed original, which needs neither.
+func Verify(ctx context.Context, a *archive.Archive, cluster uint64) error {
+	for suspect := ""; ; {
+		s, err := readIdentity(ctx, a, cluster)
+		switch {
+		case errors.Is(err, ErrMoved):
+			return nil
+		case !errors.Is(err, ErrCopy):
+			return err
+		case s.etag == "":
+			return &archive.DamageError{Object: identityName(cluster), Err: bucket.ErrNotFound}
+		case s.ID == 0:
+			return &archive.DamageError{Object: identityName(cluster), Err: codec.ErrCorrupt}
+		}
+		if _, err := modified(ctx, a, s.Anchor); !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		if s.Anchor == suspect {
+			return &archive.DamageError{Object: s.Anchor, Err: bucket.ErrNotFound}
+		}
+		suspect = s.Anchor // which may just have been replaced
+	}
+}

@@ -1,0 +1,20 @@
+# errands-9: `cairn verify` passed a damaged ledger and a lost identity
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The command exited with 0 on a home with junk in `revisions`, or without an object under `identity/`. With real processes, neither lost a write:
+
+- Without the record or its anchor, a stopped cluster did not start and `cairn backup` failed, until `cairn adopt --assume-no-original`.
+- With junk in `revisions`, a node served. A restore warned, began a new ledger, and got revisions below those of an earlier restore: only chance kept the two apart.
+
+**Cause.** It checked only what the head names.
+
+**Fix.** It also reads both, with the readers that the nodes use, and names what is damaged. A backup has neither, and is checked as before. So is a copy that `cairn adopt` reads, since that command mends an identity.
+A whole copy, a closed original and a cluster that never had an identity pass.
+
+**Cost.** A few reads. A copy that left out `identity/` now fails, though it can be restored or adopted.
+
+**What still passes.** A deleted `revisions` looks like that of a cluster from which nothing was ever restored: a restore changes nothing else in its source.
+An anchor that was rewritten in place looks like that of a whole copy, under the same name in another store.
+
+**Test.** `TestVerifyNamesADamagedLedgerAndALostIdentity` in cmd/cairn failed in all of its eight cases before.
