@@ -11,3 +11,7 @@
 **Cost.** A read at a node that stays behind waits up to 150 ms longer, and five round trips. A client still leaves a node that lags by more than that.
 
 **Test.** `TestANodeThatIsBehindHasAMomentToCatchUpBeforeItIsLeft` in internal/failover failed before. In four runs of the original case, on an overloaded machine, the new node got 5, 9, 5 and 5 clients. That is still under its share, and why is not known.
+
+**Still open.** One cause that is left: a client that has left the node does not try it again, however soon it catches up. `TestANewNodeKeepsItsShareOfReadersThoughItWasOnceBehind` in internal/failover is marked as expected to fail.
+After one lag of 300 ms the node has none of its readers, and after one of 50 ms it has all. That this is what those four runs met is not proved.
+A fifth gave it 7 of 40. With 200 real clients that each watched only its own key, and began to read once the node served, it got its full share.

@@ -3,9 +3,13 @@ package failover
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A crowd is many affinities of one pool, on a clock of its own.
@@ -32,12 +36,17 @@ func readyLink(zone string) *link {
 
 func (c *crowd) add(zone string) { c.pool.nodes = append(c.pool.nodes, &node{link: readyLink(zone)}) }
 
+func (c *crowd) picker() *picker {
+	k := &picker{pool: c.pool, usable: slices.DeleteFunc(slices.Clone(c.pool.nodes), func(n *node) bool { return !n.usable() })}
+	k.ready = slices.DeleteFunc(slices.Clone(k.usable), func(n *node) bool { return !n.ready() })
+	k.homes = c.pool.findHomes(k.usable, c.now)
+	return k
+}
+
 // run has each affinity make a call every second.
 func (c *crowd) run(d time.Duration) {
 	for end := c.now.Add(d); c.now.Before(end); c.now = c.now.Add(time.Second) {
-		k := &picker{pool: c.pool, usable: slices.DeleteFunc(slices.Clone(c.pool.nodes), func(n *node) bool { return !n.usable() })}
-		k.ready = slices.DeleteFunc(slices.Clone(k.usable), func(n *node) bool { return !n.ready() })
-		k.homes = c.pool.findHomes(k.usable, c.now)
+		k := c.picker()
 		for i, old := range c.placements {
 			if c.placements[i] = k.place(old, nil, func() time.Time { return c.now }); old != nil && old.node != c.placements[i].node {
 				c.moves++
@@ -82,6 +91,38 @@ func TestOnlyTheShareOfANodeThatIsAddedOrComesBackMoves(t *testing.T) {
 	}
 	c.run(4 * settledAfter)
 	c.expect("after a takeover", 0, 600, 600, 600, 600, 600)
+}
+
+func TestANewNodeKeepsItsShareOfReadersThoughItWasOnceBehind(t *testing.T) {
+	known.Bug(t, "doors-7", "where its share is")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t, "", "", "", "")
+		c.add("")
+		c.run(4 * settledAfter)
+		c.expect("with one more node", 750, 750, 750, 750, 750)
+		added := c.pool.nodes[3]
+		for i := range c.placements {
+			c.readWhileBehind(i, added, 300*time.Millisecond)
+		}
+		c.run(2 * time.Minute)
+		if left := slices.DeleteFunc(c.placements[:], func(p *placement) bool { return p.node != added }); len(left) < 550 {
+			t.Errorf("long after it has caught up, the node has %d clients, where its share is 750", len(left))
+		}
+	})
+}
+
+// readWhileBehind has an affinity repeat a read until it is at another node than n, or n has caught up.
+func (c *crowd) readWhileBehind(i int, n *node, lag time.Duration) {
+	loop, k := retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: pb.KV_Range_FullMethodName}, c.picker()
+	loop.begin(c.Context())
+	for began := time.Now(); c.placements[i].node == n && time.Since(began) < lag; {
+		loop.last.picked.Store(n)
+		if err := loop.again(c.Context(), errBehind); err != nil {
+			c.Fatal(err)
+		}
+		loop.begin(c.Context())
+		c.placements[i] = k.place(c.placements[i], loop.last.avoid, func() time.Time { return c.now })
+	}
 }
 
 func TestAZoneIsPreferredWhileItHasANodeThatKeepsUp(t *testing.T) {
