@@ -165,7 +165,7 @@ func (p *process) Restore(from *store.State, done func(*store.State, head.Versio
 		return
 	}
 	p.spawn(func() {
-		p.w.running.parallel = pick(p.w.dice, 2, 8, 16, 64)
+		p.w.running.parallel = max(pick(p.w.dice, 2, 8, 16, 64), p.w.restoreReadsMin)
 		state, v, err := p.archive.Restore(p.ctx, from)
 		if p.dead {
 			return

@@ -37,6 +37,8 @@ type plan struct {
 	diskLatency   time.Duration
 	bucketLatency time.Duration
 	drift         int64 // in thousandths
+	// A restore draws how many chunks it reads side by side: as few as two, as if they were huge, unless this is more.
+	restoreReadsMin int
 
 	// What each node has room for. Zero means no limit.
 	bucketBytesPerSecond int64 // each way, for all of its requests together

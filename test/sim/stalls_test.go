@@ -217,6 +217,7 @@ func TestVotersThatSlowLinksHoldBackReplaceTheirLeaderAtOnce(t *testing.T) {
 		leader := w.holder()
 		leader.limitPeerLinks(20_000)
 		w.expectGap(20*second, 2*second)
+		w.restoreReadsMin = 8 // the successor needs some 200 small chunks, which a real node would read all at once
 		leader.kill()
 		w.expectGap(10*second, 8*second)
 		leader.limitPeerLinks(0)
