@@ -6,6 +6,6 @@
 
 **Tried, and undone.** Every 5 to 10 s a node or a proxy read each socket's `TCP_INFO`. It lifted the limit while the window was shut and no probe was unanswered. A real `curl` that was stopped for 45 s then got all its events. To drop the option would bring the dead machines back.
 
-An independent test (paths-1) showed that a paused client then kept its account's room for responses, so healthy processes at its address were refused large reads for as long as it was paused. That was worse. It is mended now for gRPC, but not for JSON callers, and the change has not been tried again.
+An independent test (paths-1) showed that a paused client then kept its account's room for responses, so healthy processes at its address were refused large reads for as long as it was paused. That is worse, and would have to be mended first.
 
 **Test.** `TestAWatcherWhoseProcessPausesGoesOnAfterwards` in internal/server/etcdapi is marked, and takes `-known`.

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -36,7 +35,6 @@ type Frontend struct {
 	views       views
 	sockets     sync.Map       // see socketKey
 	heldBack    sync.Map       // has the names of the gateway's watches that wait for room
-	awaiting    atomic.Int64   // counts the responses that wait for room
 	warnings    rate.Sometimes // keeps strangers from filling the log
 
 	running context.Context // ends when Stop begins
@@ -73,9 +71,6 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		LongHeaders:     func(ctx context.Context) func() { return s.noteLongHeaders(connectionOf(ctx)) },
 		MessageBytesMax: o.MaxRequestBytes + MessageOverheadBytes, HeaderBytesMax: headerBytesMax,
-	})
-	go s.grpc.DropPaused(s.running, func() bool { return s.awaiting.Load() > 0 }, func() {
-		o.Logger.Warn("closed the connection of a client that has stopped, to free the room of its responses")
 	})
 	return s
 }

@@ -158,8 +158,6 @@ func onlyReads(request any) bool {
 
 // Await gives up once the client's line has stood still for as long as a write may take.
 func (s *Frontend) Await(ctx context.Context, room *quota.Room, bytes int64) error {
-	s.awaiting.Add(1)
-	defer s.awaiting.Add(-1)
 	return room.Await(ctx, bytes, cmp.Or(s.options.WriteTimeout, DefaultWriteTimeout))
 }
 

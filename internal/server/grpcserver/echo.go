@@ -20,7 +20,12 @@ func ConfirmCaller(ctx context.Context) error {
 	call := CallOf(ctx)
 	c := call.conn
 	c.mu.Lock()
-	answered := c.askForEcho()
+	if c.echoes.next == nil {
+		c.echoes.next = make(chan struct{})
+	}
+	answered := c.echoes.next
+	c.ping()
+	c.flush()
 	c.mu.Unlock()
 	select {
 	case <-answered:
@@ -28,17 +33,6 @@ func ConfirmCaller(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// askForEcho returns what is closed once a ping from now on has been answered. It needs the lock, and may let go of it meanwhile.
-func (c *conn) askForEcho() <-chan struct{} {
-	if c.echoes.next == nil {
-		c.echoes.next = make(chan struct{})
-	}
-	answered := c.echoes.next
-	c.ping()
-	c.flush()
-	return answered
 }
 
 // ping writes the next ping, if one is wanted and it is its turn.
