@@ -52,7 +52,7 @@ spec:
       serviceAccountName: cairn
       # Cairn reads its flags from CAIRN_* too, which is how links to this service are named.
       enableServiceLinks: false
-      # A clean stop takes 25 seconds at worst.
+      # By then the node has left the cluster. With a large store it may still be checking the bucket, and a kill loses only that check.
       terminationGracePeriodSeconds: 40
       securityContext:
         runAsNonRoot: true

@@ -292,7 +292,7 @@ func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
 	if err := a.Lacks(v.Manifest); err != nil {
 		return err
 	}
-	reading, cancel := context.WithTimeoutCause(ctx, readFor, ErrPartlyRead)
+	reading, cancel := context.WithTimeout(ctx, readFor)
 	defer cancel()
 	if err = a.readObjects(reading, essentials(all), func(e expected) extent { return e.keys }); err == nil {
 		rest := slices.DeleteFunc(essentials(all), func(e expected) bool { return e.keys == e.whole() })
@@ -301,8 +301,8 @@ func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
 	if damage := a.Lacks(v.Manifest); damage != nil {
 		return damage
 	}
-	if err != nil && reading.Err() != nil {
-		return context.Cause(reading)
+	if err != nil && errors.Is(reading.Err(), context.DeadlineExceeded) { // be it ctx's deadline
+		return ErrPartlyRead
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -145,6 +146,23 @@ func TestACheckThatRunsOutOfTimeSaysSo(t *testing.T) {
 	if err := l.Archive.CheckNow(l.Ctx, 0); !errors.Is(err, ErrPartlyRead) {
 		t.Error(err)
 	}
+}
+
+func TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := quietLeader(t)
+		ctx, cancel := context.WithTimeout(l.Ctx, time.Minute)
+		defer cancel()
+		l.Bucket.Intercept(func(verb, name string) error {
+			if verb == "get" && name != objname.Head {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		if err := l.Archive.CheckNow(ctx, time.Hour); !errors.Is(err, ErrPartlyRead) {
+			t.Error(err)
+		}
+	})
 }
 
 func TestALostChunkIsPutBackWithTheSameBytesOrNotAtAll(t *testing.T) {

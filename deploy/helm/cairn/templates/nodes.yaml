@@ -30,7 +30,7 @@ spec:
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       {{- include "cairn.pod" . | nindent 6 }}
-      # A clean stop takes 25 seconds at worst.
+      # By then the node has left the cluster. With a large store it may still be checking the bucket, and a kill loses only that check.
       terminationGracePeriodSeconds: 40
       {{- if .Values.zones.onePerMachine }}
       affinity:

@@ -1,0 +1,14 @@
+# stops-1: A large node's stop exited with 1, though all was sound
+
+**Found by** an independent test of [the fix of tally-7](bug-tally-7-a-peer-vouched-for-unread-values.md), with real processes on four busy cores.
+
+**How it showed.** With 600,000 keys no peer read its values in time, so each stop read the bucket. With puts of 2 s a leader then said that it may have had the last copy, in two runs of three.
+
+**Cause.** The check said "partly read" only at its own deadline. At its caller's it gave a plain timeout, upon which the node began again, and never read to the end.
+
+**Fix.** Any deadline after the listing means "partly read". The systemd unit allows ten minutes for the rest.
+
+**Cost.** Such a stop took 9.5 s on loopback and 34 s at 50 MB a second, where it had taken 3 s. Key leases stood still for about 6 s longer. A pod is still killed at 40 s, after it has left.
+If the bucket falls silent during that download, the node gives up only after about two minutes (stops-2). That is open, and has no test.
+
+**Test.** `TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame` in internal/storage/archive.
