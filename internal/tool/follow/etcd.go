@@ -117,6 +117,19 @@ func present(ctx context.Context, c *clientv3.Client) (*pb.ResponseHeader, error
 	return r.Header, nil
 }
 
+// authStatus soon goes on to the next member if one is frozen. It is called too often for askAll, which dials.
+func authStatus(ctx context.Context, c *clientv3.Client) (*clientv3.AuthStatusResponse, error) {
+	for patience := idleInterval; ; patience *= 2 {
+		deadline := time.Now().Add(patience)
+		attempt, cancel := context.WithDeadline(ctx, deadline)
+		s, err := c.AuthStatus(attempt)
+		cancel()
+		if err == nil || time.Now().Before(deadline) || ctx.Err() != nil {
+			return s, err
+		}
+	}
+}
+
 // checkEtcd is present, if etcd and the caller's rights will do for all of the move.
 func (m *mover) checkEtcd(ctx context.Context) (*pb.ResponseHeader, error) {
 	ctx, cancel := forCall(ctx, callTimeout)
@@ -199,7 +212,7 @@ func (d *download) Read(p []byte) (int, error) {
 func sameUsers(ctx context.Context, etcd *clientv3.Client, n *nodes) (bool, error) {
 	ctx, cancel := forCall(ctx, callTimeout)
 	defer cancel()
-	theirs, err := etcd.AuthStatus(ctx)
+	theirs, err := authStatus(ctx, etcd)
 	if err != nil {
 		return false, fmt.Errorf("etcd: %w", err)
 	}

@@ -118,6 +118,13 @@ func (f *feed) batch(after int64) ([]revision, error) {
 	return slices.Clone(f.queue[:n]), nil
 }
 
+// end returns the last revision that f has had.
+func (f *feed) end() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.after + int64(len(f.queue))
+}
+
 // add returns the last revision that f has had, and whether there is room for more.
 func (f *feed) add(revisions []revision) (end int64, room bool) {
 	f.mu.Lock()

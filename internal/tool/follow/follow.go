@@ -62,6 +62,7 @@ type mover struct {
 	raised          int // fences of this run that may still stand
 
 	followingUsers sync.Mutex // so that one change costs one snapshot
+	usersSentFor   int64      // the nodes have every change of users from before this revision
 }
 
 // Run follows etcd until the switch, whoever makes it, and returns the last revision that the two share.
@@ -177,10 +178,7 @@ var errSwitched = errors.New("the cluster has switched")
 // pump sends the nodes each revision. While there are none it still asks, to learn of another's switch.
 func (m *mover) pump(ctx context.Context, n *nodes) error {
 	for at := n.progress.Load(); at.Source.Importing(); at = n.progress.Load() {
-		revisions, err := m.feed.take(ctx, at.Revision)
-		if len(revisions) > 0 { // they may have been written after a user lost the right to read them
-			err = m.followUsers(ctx, n)
-		}
+		revisions, err := m.nextBatch(ctx, n, at.Revision)
 		if err == nil {
 			err = n.send(&store.Import{Source: m.source, After: at.Revision, Revisions: revisions})
 		} else if compacted, ok := errors.AsType[compaction](err); ok {
@@ -191,6 +189,20 @@ func (m *mover) pump(ctx context.Context, n *nodes) error {
 		}
 	}
 	return errSwitched
+}
+
+// nextBatch first sends any change of users, since its revisions may have been written after one lost the right to read them.
+func (m *mover) nextBatch(ctx context.Context, n *nodes, after int64) ([]revision, error) {
+	batch, err := m.feed.take(ctx, after)
+	if len(batch) == 0 || after+int64(len(batch)) <= m.usersSentFor {
+		return batch, err
+	}
+	queued := m.feed.end()
+	if err := m.followUsers(ctx, n); err != nil {
+		return nil, err
+	}
+	m.usersSentFor = queued
+	return batch, nil
 }
 
 // awaitOtherRun watches etcd anew once the cluster has got past a compaction, as it does if another run has those revisions in memory.
