@@ -13,3 +13,5 @@ To refuse every gap would have ended all nightly backups.
 A backup that has no such note yet trusts its first source, as before.
 
 **Test.** `TestAGapIsNotCrossedToASourceWithAnotherIdentity` in `internal/tool/backup`.
+
+The script that first showed it passes once its `cairn adopt` is given `--assume-no-original`.

@@ -20,3 +20,5 @@ A peer whose record has another identity is turned away, since a leader sends he
 
 **Tests.** `TestAStartGivesUpOnlyABacklogThatTheBucketIsShownToHold` in internal/node, and `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed` in test/recovery.
 The second was a marked unit test that handed the head to the node from inside. It now has real processes, and loses confirmed writes without the fix.
+
+The script that first showed it passes once its `cairn adopt` is given `--assume-no-original`.

@@ -22,7 +22,7 @@ func (r *roll) mayRun() []string {
 	}
 	return slices.DeleteFunc(r.names(), func(name string) bool {
 		n := r.record(name)
-		stopped := n.Halted || n.Left
+		stopped := n.Left // without the head nothing tells whether one that has halted was the voter
 		if r.sound {
 			stopped = !r.head.Voters.Names(name) || r.head.Voters.Contains(n.Member)
 		}

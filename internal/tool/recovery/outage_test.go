@@ -18,7 +18,7 @@ func TestALogThatALaterProcessSavedDoesNotShowThatTheVoterHasStopped(t *testing.
 		"the leader's disk may be a copy":        {savedBy: map[string]entry.Incarnation{"a": later}, waits: true},
 		"both followers have sealed":             {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}},
 		"a follower's disk may be a copy":        {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, waits: true},
-		"two have halted":                        {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}, headLost: true},
+		"two have halted, perhaps on copies":     {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}, headLost: true, waits: true},
 		"one has halted, and one may be a copy":  {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, headLost: true, waits: true},
 		"all have restarted, and none is absent": {savedBy: map[string]entry.Incarnation{"a": later, "b": later, "c": later}, headLost: true},
 	} {
