@@ -499,3 +499,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time (open)
 - [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) In a copy of the bucket, a branch can pass for an orphan (open)
 - [reuse-1](bug-reuse-1-a-reused-id-reads-a-compacted-value.md) A request id that is used again can read a compacted value (open)
+- [ci](bug-ci-etcd-replayed-without-fragments.md) etcd replayed a large revision without fragments
+- [errands-9](bug-errands-9-verify-passed-a-lost-identity.md) `cairn verify` passed a damaged ledger and a lost identity
+- [A story's successor restored two chunks at a time](bug-sim-a-restore-of-two-chunks-at-a-time.md) 
+- [stops-1](bug-stops-1-a-large-nodes-stop-failed.md) A large node's stop exited with 1, though all was sound
+- [stops-3](bug-stops-3-a-live-import-fell-behind.md) A live import fell ever further behind while users changed

@@ -50,6 +50,10 @@ func TestEdgesAreAsDocumented(t *testing.T) {
 		assert.Equal(t, edge.cairn, edge.probe(ctx, t, cairn), "cairn: %s", edge.name)
 	}
 
+	fragment(ctx, t, cairn)
+	deletion := put(ctx, t, cairn, "later", "") - 1
+	assert.Equal(t, "3 events, fragmented: true", watchInFragments(ctx, t, cairn, deletion)(), "cairn: the replay of a revision too big for one message")
+
 	// This is the transaction that crashes etcd 3.7.4.
 	put(ctx, t, cairn, "z", "kept")
 	_, err := cairn.Txn(ctx).Then(clientv3.OpDelete("z", clientv3.WithFromKey()), clientv3.OpPut("z", "", clientv3.WithIgnoreValue())).Commit()
@@ -77,23 +81,35 @@ func grantNothing(ctx context.Context, t *testing.T, c *clientv3.Client) string 
 	return fmt.Sprintf("id > 0: %v, TTL %d", lease.ID > 0, lease.TTL)
 }
 
+// fragment watches before it deletes. etcd notes a watch's options only after it has begun to replay, so a replay may go without them.
 func fragment(ctx context.Context, t *testing.T, c *clientv3.Client) string {
 	for i := range 3 {
 		put(ctx, t, c, fmt.Sprint("big/", i), strings.Repeat("v", 1<<20))
 	}
-	deletion, err := c.Delete(ctx, "big/", clientv3.WithPrefix())
+	next := watchInFragments(ctx, t, c, 0)
+	_, err := c.Delete(ctx, "big/", clientv3.WithPrefix())
 	require.NoError(t, err)
+	return next()
+}
+
+// watchInFragments returns a function that describes the first revision of a watch.
+func watchInFragments(ctx context.Context, t *testing.T, c *clientv3.Client, start int64) func() string {
 	stream, err := pb.NewWatchClient(c.ActiveConnection()).Watch(ctx)
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte("big/"), RangeEnd: []byte("big0"), StartRevision: deletion.Header.Revision, PrevKv: true, Fragment: true,
+		Key: []byte("big/"), RangeEnd: []byte("big0"), StartRevision: start, PrevKv: true, Fragment: true,
 	}}}))
-	for events, fragmented := 0, false; ; {
-		response, err := stream.Recv()
-		require.NoError(t, err)
-		events, fragmented = events+len(response.Events), fragmented || response.Fragment
-		if !response.Created && !response.Fragment {
-			return fmt.Sprintf("%d events, fragmented: %v", events, fragmented)
+	created, err := stream.Recv()
+	require.NoError(t, err)
+	require.True(t, created.Created)
+	return func() string {
+		for events, fragmented := 0, false; ; {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			events, fragmented = events+len(response.Events), fragmented || response.Fragment
+			if !response.Fragment {
+				return fmt.Sprintf("%d events, fragmented: %v", events, fragmented)
+			}
 		}
 	}
 }
