@@ -27,3 +27,5 @@ A caller that opens a connection for each put escapes that, and meets the limits
 
 **Test.** `TestAClientThatWritesAndNeverReadsGetsNoOtherRefused` in `internal/base/quota` was marked. It keeps its numbers, and has a second case, in which an overload has just passed.
 `TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` in internal/server/proxy failed before the second change.
+
+**A cost at the proxy.** In an independent test on a machine of 128 GB, unread puts over many connections took it to 1.8 GB in 25 s, against 340 MB before. `--max-streams` bounds that, as it does for unread ranges: 40,000 held it at 376 MB.
