@@ -15,18 +15,18 @@ func (m *member) keepDiskLease(ctx context.Context) {
 		aloneAt = 0
 		m.do(m.replica.PredecessorsGone)
 	}
-	for {
+	for failing := false; ctx.Err() == nil; {
 		began, stamp := monotonic(), uint64(0)
 		if began >= aloneAt {
 			stamp = held
 		}
-		if err := m.log.Touch(stamp); err != nil {
-			m.logger.Debug("cannot renew the disk lease", "error", err)
-		} else {
+		err := m.log.Touch(stamp)
+		if err == nil {
 			m.do(func() { m.replica.DiskTouched(began) })
+		} else if !failing {
+			m.logger.Warn("cannot write to the data directory; this node vouches for no read until it can", "error", err)
 		}
-		if wait.Sleep(ctx, began+protocol.TouchInterval-monotonic()) != nil {
-			return
-		}
+		failing = err != nil
+		_ = wait.Sleep(ctx, began+protocol.TouchInterval-monotonic())
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"strings"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
@@ -12,6 +13,8 @@ type dirLock struct {
 	file  uint64 // changes when the disk's files are replaced
 	boots uint64
 	stamp uint64
+	// touchTakes is how long after a touch has reached the disk the process hears so.
+	touchTakes time.Duration
 	// original is the disk that was put aside, and its file, while the node runs on a wrong one.
 	original     *memfs.FS
 	originalFile uint64
@@ -40,8 +43,12 @@ func (p *process) touchDisk() {
 	if n.dirLock.stamp = 0; now >= p.aloneAt {
 		n.dirLock.stamp = n.lock().Held
 	}
-	p.touchAt = now + protocol.TouchInterval
-	p.replica.DiskTouched(now)
+	p.touchAt = now + max(protocol.TouchInterval, n.dirLock.touchTakes)
+	if n.dirLock.touchTakes == 0 {
+		p.replica.DiskTouched(now)
+		return
+	}
+	p.after(n.dirLock.touchTakes, func() { p.do(fromDisk, func() { p.replica.DiskTouched(now) }) })
 }
 
 // drawAlone makes the plan one of a node that confirms from its disk, beside which a second may come and go.

@@ -10,6 +10,9 @@ import (
 // A takeover may count a new process on a voter's disk in place of that voter. If the volume was taken from
 // the voter by force, that still runs, and has sealed nothing. It can confirm no write, but it could vouch for reads.
 // So it vouches only for a disk lease after it has written to its disk, and the new process waits that out.
+//
+// What matters is that the read arrived before the lease ended, and not when that is learnt. So a write that takes longer
+// than a lease still vouches for the reads from before it, and a slow disk only delays them.
 
 const (
 	// diskLease is no setting, since a new process cannot ask the old one for it.
@@ -22,10 +25,35 @@ const (
 
 // DiskTouched is the input for a write that began at that time, and has reached the disk.
 func (m *Machine) DiskTouched(began MonoTime) {
-	if l := m.leader; l != nil && !m.HoldsDisk() {
+	lapsed := !m.HoldsDisk()
+	m.disk.heldUntil, m.disk.touchedAt = began+diskLease, m.now
+	if l := m.leader; l != nil && lapsed {
 		l.recheck = true
 	}
-	m.disk.heldUntil = began + diskLease
+	if s := m.source; s != nil && s.late.nextAt < m.disk.heldUntil {
+		s.late = lateAnswer{due: true, probe: s.late.next, next: s.probe, nextAt: m.now}
+		s.ackDue = s.ackDue || lapsed && !m.lostLeader()
+	}
+}
+
+// A lateAnswer is how a follower vouches whose disk leases are over by the time that it learns of them.
+type lateAnswer struct {
+	due    bool
+	probe  uint64 // had arrived before the last lease ended
+	next   uint64 // had arrived by nextAt
+	nextAt MonoTime
+}
+
+// probeToAnswer returns the probe for an Ack, and whether a disk lease covers its arrival.
+func (m *Machine) probeToAnswer(s *follower) (probe uint64, covered bool) {
+	if m.now < m.disk.touchedAt+TouchInterval { // the next touch will cover this too
+		s.late.next, s.late.nextAt = s.probe, m.now
+	}
+	late := s.late.due && !m.HoldsDisk()
+	if s.late.due = false; late {
+		return s.late.probe, true
+	}
+	return s.probe, m.HoldsDisk()
 }
 
 // PredecessorsGone is the input for proof that no earlier process has a lease on this disk.
@@ -42,10 +70,12 @@ func (m *Machine) awaitsPredecessor() bool {
 }
 
 // disksBack reports whether a quorum of the head's voters has lately held their disk leases. A short stall only delays reads.
-func (l *leader) disksBack() bool {
-	holders, since := 0, l.now-2*l.BucketTimeout
+func (l *leader) disksBack() bool { return l.disksBackedWithin(2 * l.BucketTimeout) }
+
+func (l *leader) disksBackedWithin(d time.Duration) bool {
+	holders, since := 0, l.now-d
 	for _, v := range l.head.Voters {
-		if p := l.peerFor(v); v == l.Self && l.disk.heldUntil > since || p != nil && l.live(p) && p.heldDiskAt > since {
+		if p := l.peerFor(v); v == l.Self && max(l.disk.heldUntil, l.disk.touchedAt) > since || p != nil && l.live(p) && p.heldDiskAt > since {
 			holders++
 		}
 	}

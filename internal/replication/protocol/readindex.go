@@ -117,7 +117,7 @@ func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
 	answered, anyDisk := 0, w.done == nil || len(voters) == 1
 	for _, v := range voters {
 		switch p := l.peerFor(v); {
-		case v == l.Self && !anyDisk && !l.HoldsDisk():
+		case v == l.Self && !anyDisk && w.at >= l.disk.heldUntil:
 		case v == l.Self, v == w.asker, p != nil && (p.diskProbe >= w.probe || anyDisk && p.probe >= w.probe):
 			answered++
 		}

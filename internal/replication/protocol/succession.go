@@ -90,6 +90,8 @@ func (l *leader) wantsLine() bool {
 		return false
 	case l.awaitsHeir():
 		return true
+	case !l.disksBack() && !l.adrift():
+		return false // only the head can vouch for reads, and it still answers
 	case l.now == s.ailedAt:
 		return l.bound() || l.quorumActive() && !l.votersLag()
 	}
@@ -99,7 +101,7 @@ func (l *leader) wantsLine() bool {
 			live++
 		}
 	}
-	return live > l.head.Quorum
+	return live > l.head.Quorum && l.disksBackedWithin(l.BucketTimeout/2)
 }
 
 // awaitsHeir reports whether a voter has sealed this epoch for an heir. The line then stays open and the voters

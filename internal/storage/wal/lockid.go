@@ -42,6 +42,9 @@ func (l *Log) Touch(stamp uint64) error {
 	if err == nil {
 		err = lock.Sync()
 	}
+	if lock.lost() { // an open file takes writes though its directory has been moved away
+		return fmt.Errorf("%s: %w", lockName, ErrGone)
+	}
 	if isFull(err) {
 		return nil
 	}

@@ -168,6 +168,17 @@ func TestALogWhoseFilesAreGoneWritesNothingMore(t *testing.T) {
 	}
 }
 
+func TestATouchFailsOnceTheDirectoryIsGone(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	log, _, err := wal.Open(wal.OS, dir, wal.Options{Incarnation: 1, SegmentBytes: segmentBytes})
+	must(t, err)
+	defer log.Close()
+	must(t, errors.Join(log.Touch(1), os.RemoveAll(dir)))
+	if err := log.Touch(1); !errors.Is(err, wal.ErrGone) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // A node may be killed at each of any number of starts, before or after it has read the head.
 func TestTheVoterAndOnlyTheLatestOtherIncarnationsAreKept(t *testing.T) {
 	const voter, starts = 1, 1030
