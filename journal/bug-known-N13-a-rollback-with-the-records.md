@@ -53,8 +53,9 @@ So the chunks of another branch, a damaged one and a recovery's jump are passed 
 
 **What failed.** Voters that had been paused did not count as away: they heard what had waited in their sockets, and then made a quick takeover. A leader that is lost within 3 s of a pause now counts. That is a planted mistake.
 Those chunks first had a listing of their own. Every story passed, but a real standby at one read a second did not serve. They now share the look's.
+At first the chunks were read in turn, and [winners deposed each other](bug-tails-1-winners-depose-each-other.md).
 
-**Cost.** Three reads for each chunk that such a winner takes, and a listing for each further thousand entries in which one may begin. An ordinary failover makes none.
+**Cost.** One read for each chunk that such a winner takes, and a listing for each further thousand entries in which one may begin. An ordinary failover makes none.
 
 **Still open.** Two kinds of run look like one in which the node must go on.
 

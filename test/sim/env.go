@@ -155,7 +155,10 @@ func (p *process) TraceTail(h head.Head, beyond entry.Index, done func(protocol.
 }
 
 func (p *process) ReadTail(chunks []bucket.Object, after entry.Position, done func([]*entry.Entry, error)) {
-	ask(p, done, func() ([]*entry.Entry, error) { return p.archive.ReadTail(p.ctx, chunks, after) })
+	ask(p, done, func() ([]*entry.Entry, error) {
+		p.w.running.parallel = len(chunks)
+		return p.archive.ReadTail(p.ctx, chunks, after)
+	})
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

@@ -36,6 +36,8 @@ func init() {
 			{traces, "|| justWoke ||", "|| justWoke && false ||"}}},
 		mistake{name: "a winner opens before it has read those chunks", story: "TestAThrottledWinnerInherits", edits: []edit{
 			{traces, "k.done && l.hasTail()", "k.done && (l.hasTail() || true)"}}},
+		mistake{name: "a winner gives way while it reads those chunks", story: "TestATakeoverEndsHoweverLongTheChunks", edits: []edit{
+			{"replication/protocol/flush.go", "max(l.since, l.win.tail.busyAt)", "l.since"}}},
 		mistake{name: "a record is given up before a read is allowed again", story: "TestOneOfThreeVotersTakesOverAtOneRead", edits: []edit{
 			{"storage/archive/roster/records.go", "recordRounds = 4", "recordRounds = 1"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{

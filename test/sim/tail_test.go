@@ -10,9 +10,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// hideLastChunks has a leader confirm a few chunks through the bucket while the others are away, and die. Its record is
+// hideLastChunks has a leader confirm that many chunks through the bucket while the others are away, and die. Its record is
 // deleted and the head is put back, so the bucket is as if it had uploaded them and named none.
-func (w *world) hideLastChunks(away fault) (back func()) {
+func (w *world) hideLastChunks(count int, away fault) (back func()) {
 	leader := w.holder()
 	w.idle = true
 	w.runFor(6 * second)
@@ -24,7 +24,7 @@ func (w *world) hideLastChunks(away fault) (back func()) {
 		backs = append(backs, away(w, n))
 	}
 	w.idle = false
-	w.finely("three chunks are named", func() bool { return len(w.head.Chunks) >= len(last.Chunks)+3 })
+	w.finely("the chunks are named", func() bool { return len(w.head.Chunks) >= len(last.Chunks)+count })
 	w.idle = true
 	leader.kill()
 	w.runFor(second)
@@ -55,7 +55,7 @@ func TestNodesThatWereAwayInheritTheChunksThatAnOlderHeadDoesNotName(t *testing.
 	for i, away := range []fault{pause, cutOff, kill} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			tell(t, tailPlan(), func(w *world) {
-				back := w.hideLastChunks(away)
+				back := w.hideLastChunks(3, away)
 				back()
 				w.runFor(3 * second)
 			})
@@ -65,10 +65,34 @@ func TestNodesThatWereAwayInheritTheChunksThatAnOlderHeadDoesNotName(t *testing.
 
 func TestAThrottledWinnerInheritsTheChunksThatTheHeadDoesNotName(t *testing.T) {
 	tell(t, tailPlan(), func(w *world) {
-		back := w.hideLastChunks(cutOff)
+		back := w.hideLastChunks(3, cutOff)
 		w.readsPerSecond = 5
 		back()
 	})
+}
+
+// A winner that gave way would leave the next one to begin again.
+func TestATakeoverEndsHoweverLongTheChunksTakeToRead(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(*world){
+		"slow replies": func(w *world) { w.bucketLatency = 500 * ms },
+		"throttled":    func(w *world) { w.readsPerSecond = 3 },
+		"slow link": func(w *world) {
+			for _, n := range w.nodes {
+				n.downlink.bytesPerSecond = 10 << 10
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := tailPlan()
+			p.config.ChunkBytes, p.valueBytes, p.requestGap = 4<<10, 4<<10, 10*ms
+			tell(t, p, func(w *world) {
+				back := w.hideLastChunks(48, cutOff)
+				hinder(w)
+				back()
+			})
+		})
+	}
 }
 
 // The second winner dies before it has looked. To its followers, it has made those chunks itself.

@@ -15,7 +15,12 @@ type tail struct {
 	chunks  []bucket.Object // that are yet to be read
 	entries []*entry.Entry  // that follow the log
 	reading bool
+	singly  bool // a read has failed, and a bucket that throttles may never answer them all at once
+	stuck   bool // the last read failed, though it was of one chunk
 	retryAt MonoTime
+	// busyAt is when the winner was last reading them, and not stuck. That time is not held against it,
+	// since its successor would begin again.
+	busyAt MonoTime
 }
 
 // mayLackTail reports whether this winner has a predecessor, and was away, has just started, or has no entry of that one's.
@@ -46,6 +51,9 @@ func (l *leader) traceTail(copies int, h head.Head) request {
 // hasTail reports whether the chunks that the look has listed are read. They may be large, so no read is hedged.
 func (l *leader) hasTail() bool {
 	t := &l.win.tail
+	if t.reading && !t.stuck {
+		t.busyAt = l.now
+	}
 	if len(t.chunks) == 0 || t.reading || l.now < t.retryAt {
 		return len(t.chunks) == 0
 	}
@@ -53,14 +61,19 @@ func (l *leader) hasTail() bool {
 	if n := len(t.entries); n > 0 {
 		after = t.entries[n-1].Position
 	}
+	next := t.chunks
+	if t.singly {
+		next = next[:1]
+	}
 	t.reading = true
-	l.env.ReadTail(t.chunks, after, func(entries []*entry.Entry, err error) {
-		t.entries, t.reading, t.retryAt = append(t.entries, entries...), false, l.now+l.ProgressTimeout
+	l.env.ReadTail(next, after, func(entries []*entry.Entry, err error) {
+		t.entries, t.reading, t.stuck = append(t.entries, entries...), false, err != nil && t.singly
 		if err != nil {
+			t.singly, t.retryAt = true, l.now+l.ProgressTimeout
 			l.logger.Error("cannot serve before the chunks that follow the head are read", "error", err)
 			return
 		}
-		t.chunks = nil
+		t.chunks, t.busyAt = t.chunks[len(next):], l.now
 	})
 	return false
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -64,23 +65,49 @@ func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index
 // It passes over a chunk that cannot be opened, and the jump of a recovery that was undone.
 func (a *Archive) ReadTail(ctx context.Context, chunks []bucket.Object, after entry.Position) (tail []*entry.Entry, _ error) {
 	// No head names them, so their damage is none of the keeper's business.
-	aside := New(a.bucket, Options{Keys: a.opts.Keys, Parallelism: 1, Now: a.opts.Now, Sleep: a.opts.Sleep, Logger: a.opts.Logger})
+	aside := New(a.bucket, Options{Keys: a.opts.Keys, Parallelism: a.opts.Parallelism, TransferBytes: a.opts.TransferBytes,
+		Now: a.opts.Now, Sleep: a.opts.Sleep, Logger: a.opts.Logger})
+	var wanted []bucket.Object
+	reach := after.Index
 	for _, o := range chunks {
-		if l, _ := objname.Parse(o.Name); l.First > after.Index+1 || l.Last <= after.Index {
-			continue
-		}
-		var entries []*entry.Entry
-		c, err := aside.identifyChunk(ctx, o)
-		if err == nil && c.Last.Index != 0 && !entry.JumpedAhead(c.Last.Revision, after.Revision) {
-			entries, err = aside.EntriesAfter(ctx, c, after.Index)
-		}
-		switch {
-		case IsDamage(err), errors.Is(err, ErrGone), errors.As(err, new(crypt.Mismatch)):
-		case err != nil:
-			return tail, err
-		case len(entries) > 0 && entries[0].Follows(after):
-			tail, after = append(tail, entries...), c.Last
+		if l, _ := objname.Parse(o.Name); l.First <= reach+1 && l.Last > after.Index && o.Bytes > trailerBytes {
+			wanted, reach = append(wanted, o), max(reach, l.Last)
 		}
 	}
-	return tail, nil
+	read := func(ctx context.Context, o bucket.Object) ([]entry.Record, error) {
+		records, err := aside.readListedChunk(ctx, o)
+		if IsDamage(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, ErrGone) || errors.As(err, new(crypt.Mismatch)) {
+			return nil, nil
+		}
+		return records, err
+	}
+	err := pipeline(ctx, aside, wanted, func(o bucket.Object) int64 { return o.Bytes }, read, func(records []entry.Record) error {
+		records = slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index <= after.Index })
+		if n := len(records); n > 0 && records[0].Follows(after) && !entry.JumpedAhead(records[n-1].Revision, after.Revision) {
+			for _, r := range records {
+				tail, after = append(tail, r.Entry), r.Position
+			}
+		}
+		return nil
+	})
+	return tail, err
+}
+
+// readListedChunk downloads a chunk that only a listing tells of, footer and all.
+func (a *Archive) readListedChunk(ctx context.Context, o bucket.Object) ([]entry.Record, error) {
+	unnamed := object{name: o.Name, namedBy: func(context.Context, head.Manifest) bool { return false }}
+	_, sections, err := a.download(ctx, unnamed, 0, o.Bytes-trailerBytes, nil)
+	if err != nil {
+		return nil, err
+	}
+	footer, err := decodeFooter(sections[max(0, len(sections)-footerSections):], o.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	c := footer.chunks[0].Chunk
+	blocks, err := a.packedBlocks(c, sections)
+	if err != nil {
+		return nil, err
+	}
+	return a.decodeChunk(c, blocks)
 }
