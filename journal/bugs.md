@@ -504,3 +504,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [A story's successor restored two chunks at a time](bug-sim-a-restore-of-two-chunks-at-a-time.md) 
 - [stops-1](bug-stops-1-a-large-nodes-stop-failed.md) A large node's stop exited with 1, though all was sound
 - [stops-3](bug-stops-3-a-live-import-fell-behind.md) A live import fell ever further behind while users changed
+- [tails-1](bug-tails-1-winners-depose-each-other.md) Winners deposed each other while they read the unnamed chunks
+- [touch-1](bug-touch-1-a-moved-directory-still-vouched.md) A voter whose data directory had been moved still vouched for reads
+- [touch-2](bug-touch-2-failed-disks-kept-the-line-open.md) With the line of succession open, failed disks stopped reads though the bucket was well
+- [touch-3](bug-touch-3-disks-that-stop-reads-in-an-outage.md) In an outage, slow or failed disks stop reads and renewals
