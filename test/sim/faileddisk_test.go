@@ -44,14 +44,20 @@ func TestTheTurnDoesNotGoRoundWhileAllTheDisksFill(t *testing.T) {
 		for _, n := range w.nodes {
 			heal = both(heal, shrunkDisk(w, n))
 		}
-		w.runFor(30 * second)
-		w.expect(w.turn <= w.head.Epoch+3, "the turn has passed once at most")
-		reads := 0
-		for _, p := range w.processes() {
-			p.read(2*second, func() { reads++ })
+		var first *node // to have no room, which may fall behind
+		for range 3000 {
+			w.runFor(10 * ms)
+			for _, n := range w.nodes {
+				if first == nil && n.diskFull() {
+					first = n
+				}
+			}
 		}
-		w.runFor(2 * second)
-		w.expect(reads >= 2, "all answer reads but the first node to have no room")
+		w.expect(w.turn <= w.head.Epoch+3, "the turn has passed once at most")
+		w.requireReadsAt(w.others(first)...)
+		for _, n := range w.others(first) {
+			w.expect(n.process.replica.Status().Serves, "the others say that they serve")
+		}
 		heal()
 	})
 }
