@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // requestTimeout is when a process gives up on a request that moves no bytes, as in package s3.
@@ -82,6 +83,7 @@ type weather struct {
 	// collidingChunks is how much longer a put of a chunk takes. Those of one name that overlap in that time all fail.
 	collidingChunks time.Duration
 	cannotGet       string // the name of one object
+	ignoresChunks   bool   // their reads are never answered
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -195,6 +197,9 @@ func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 }
 
 func (r remote) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if r.p.node.weather.ignoresChunks && strings.HasPrefix(name, objname.ChunksPrefix) {
+		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
+	}
 	data, err := request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
 	return data, cmp.Or(err, r.download(ctx, len(data)))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // hideLastChunks has a leader confirm that many chunks through the bucket while the others are away, and die. Its record is
@@ -93,6 +94,29 @@ func TestATakeoverEndsHoweverLongTheChunksTakeToRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWinnerWhoseReadsOfChunksHangGivesWay(t *testing.T) {
+	known.Bug(t, "mended-1", "the winner has given way")
+	tell(t, tailPlan(), func(w *world) {
+		old := w.holder()
+		back := w.hideLastChunks(3, cutOff)
+		var hinderWinner func()
+		hinderWinner = func() {
+			winner := w.holder()
+			if winner == nil || winner == old {
+				w.after(ms, hinderWinner)
+				return
+			}
+			winner.weather.ignoresChunks = true
+			w.after(2*w.config.Lease, func() {
+				w.expect(w.holder() != winner, "the winner has given way")
+				winner.weather.ignoresChunks = false
+			})
+		}
+		hinderWinner()
+		back()
+	})
 }
 
 // The second winner dies before it has looked. To its followers, it has made those chunks itself.
