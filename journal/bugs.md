@@ -509,3 +509,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [touch-2](bug-touch-2-failed-disks-kept-the-line-open.md) With the line of succession open, failed disks stopped reads though the bucket was well
 - [touch-3](bug-touch-3-disks-that-stop-reads-in-an-outage.md) In an outage, slow or failed disks stop reads and renewals
 - [mended-1](bug-mended-1-a-winner-whose-reads-hang.md) A winner whose reads of chunks hang keeps the lease (open)
+- [ci](bug-ci-a-poll-killed-verify.md) A poll killed `cairn verify` before it could end

@@ -155,7 +155,8 @@ func TestLostHistoryIsPutBackFromAFollowersMemory(t *testing.T) {
 	}))
 	q.leader()
 	q.expire()
-	q.must(cluster.Await(q.patience(), "the bucket to be whole", func(ctx context.Context) error {
+	ctx := q.patience() // one attempt's own time is too short for a command that makes dozens of requests
+	q.must(cluster.Await(ctx, "the bucket to be whole", func(context.Context) error {
 		if !strings.Contains(restarted.Log(), "put back a damaged chunk") {
 			return errors.New("no chunk has been put back")
 		}
