@@ -15,6 +15,7 @@ A quorum that was away for a leader lease loses it, as it does the outage lease:
 
 **Cost.** Linearizable reads stop after six hours without the bucket, or once the quorum has been away for a `--lease` in an outage. With a shorter outage lease a recovery now waits six hours, unless it has `--accept-stale-reads` or `--assume-stopped`.
 Nodes of an earlier release have no read lease.
+That cost breaks promise 34, so it is an open bug. It first stood as a limit of that promise, which was wrong. `TestReadsGoOnHoweverLongAnOutageLasts` is marked.
 
 **Tests.** The stories of readlease_test.go in test/sim, with three planted mistakes, and test/model/outage. `TestARecoveryOutlastsTheReadsOfAQuorumUnlessStaleOnesAreAccepted` in internal/tool/recovery.
 `TestNodesThatWereGivenUpAndWakeWithoutTheBucketConfirmNothing` in test/recovery has real processes. The six hours were not run with them.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const shortReadLease = 24 * second
@@ -84,6 +85,19 @@ func TestReadsGoOnAfterTheReadLeaseOnceTheHeadCanBeRead(t *testing.T) {
 		w.runFor(requestTimeout) // reads of the head go one at a time while any hangs
 		w.requireReads()
 		accept()
+	})
+}
+
+func TestReadsGoOnHoweverLongAnOutageLasts(t *testing.T) {
+	known.Bug(t, "N16", "every node has answered a read")
+	tellWithOutageLease(t, readLeasePlan(10*second), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		heal := bucketOutage(w, nil)
+		w.runFor(shortReadLease + 6*second)
+		w.expectReads(5 * second)
+		heal()
+		w.idle = false
 	})
 }
 
