@@ -64,7 +64,7 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Result, *entry.Body) {
 func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now entry.Stamp) (Result, *entry.Body) {
 	var fx effects
 	if !p.Command.Idempotent() {
-		fx.id, fx.digest = p.ID, p.Digest
+		fx.id = p.ID
 	}
 	identified := !fx.id.IsZero()
 	if identified {
@@ -100,7 +100,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		}
 		return Result{Revision: v.Revision, Refusal: Overloaded}, nil
 	}
-	fx.verdict = v
+	fx.verdict, fx.digest = v, p.receiptDigest(v)
 	d := &operands.decision
 	d.body = entry.Body{Changes: changes, Effects: fx.append(d.effects[:0])}
 	return v, &d.body

@@ -117,6 +117,7 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.policy != nil {
 		s.policy = s.policy.Apply(fx.policy)
+		s.beginEra()
 	}
 	if len(fx.tokens) > 0 {
 		s.tokens.apply(fx.tokens)

@@ -89,6 +89,7 @@ func decodeMeta(meta []byte) (*State, error) {
 		return nil, err
 	}
 	s.applyEffects(&fx)
+	s.eras = s.eras[len(s.eras)-1:] // any number of policies may have come between the initial one and this
 	return s, nil
 }
 

@@ -8,7 +8,7 @@ import "github.com/cairn-kv/cairn/internal/kv/auth"
 //
 //   - If the id names its sender, only that user and root can call the request off.
 //   - If it names nobody, whoever knows it can, and that calls off every user's copies that name nobody.
-//     Those copies, and such a fence, are the ones with a Digest.
+//     Those copies, and such a fence, are the ones proposed with a Digest.
 
 // fence returns the verdict on an id that has none.
 func (s *State) fence(caller auth.Caller) Refusal {

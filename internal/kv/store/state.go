@@ -47,6 +47,7 @@ type State struct {
 	requests   requestTable
 	vacancies  vacancyTable
 	policy     *auth.Policy
+	eras       []era // oldest first; the last is policy's
 	tokens     tokenTable
 	source     Source
 }
@@ -56,7 +57,7 @@ const neverCompacted = -1
 
 // Empty returns the state before the first entry.
 func Empty() *State {
-	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial()}
+	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial(), eras: []era{{policy: auth.Initial()}}}
 }
 
 // Position returns the position of the last entry applied.
