@@ -2,12 +2,14 @@ package embed
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/address"
 	"github.com/cairn-kv/cairn/internal/base/certs"
 	"github.com/cairn-kv/cairn/internal/base/stray"
 	"github.com/cairn-kv/cairn/internal/node"
@@ -94,9 +96,9 @@ func (c *Config) nodeConfig() (node.Config, error) {
 	n := node.DefaultConfig()
 	n.Name, n.Bucket, n.DataDir, n.ReadOnly = c.Name, c.Bucket, c.DataDir, c.ReadOnly
 	n.EncryptionKeyFile, n.InitIfEmpty = c.EncryptionKeyFile, true
-	n.ClientListen, n.ClientAdvertise = cmp.Or(c.ClientListen, anyLoopbackPort), c.ClientAdvertise
-	n.PeerListen, n.PeerAdvertise = cmp.Or(c.PeerListen, anyLoopbackPort), c.PeerAdvertise
-	n.HTTPListen = cmp.Or(c.HTTPListen, anyLoopbackPort)
+	if err := c.setAddresses(&n); err != nil {
+		return n, err
+	}
 	n.ClientTLS, n.InsecureListen, n.API.ClientCertAuth = certs.Options(c.ClientTLS), c.InsecureListen, c.ClientCertAuth
 	n.PeerTLS = transport.Files{CA: c.PeerTLS.TrustedCAFile, Cert: c.PeerTLS.CertFile, Key: c.PeerTLS.KeyFile}
 	if err := makeAbsolute(&n.DataDir, &n.EncryptionKeyFile, &n.PeerTLS.CA, &n.PeerTLS.Cert, &n.PeerTLS.Key,
@@ -129,6 +131,23 @@ func (c *Config) nodeConfig() (node.Config, error) {
 		Retention: c.Retention != nil, RestorePeriod: c.RestorePeriod != nil, DeleteGrace: c.DeleteGrace != nil,
 	})
 	return n, nil
+}
+
+func (c *Config) setAddresses(n *node.Config) error {
+	set := func(field *string, flag, text, otherwise string) error {
+		list, err := address.ParseString(flag, text)
+		if err != nil {
+			return fmt.Errorf("--%s %q: %w", flag, text, err)
+		}
+		*field = cmp.Or(list.String(), otherwise)
+		return list.CheckSchemes(c.ClientTLS.CertFile != "")
+	}
+	return errors.Join(
+		set(&n.ClientListen, "client-listen", c.ClientListen, anyLoopbackPort),
+		set(&n.PeerListen, "peer-listen", c.PeerListen, anyLoopbackPort),
+		set(&n.HTTPListen, "http-listen", c.HTTPListen, anyLoopbackPort),
+		set(&n.ClientAdvertise, "client-advertise", c.ClientAdvertise, ""),
+		set(&n.PeerAdvertise, "peer-advertise", c.PeerAdvertise, ""))
 }
 
 // makeAbsolute keeps paths from following the host into another directory. It leaves those that the node

@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/cairn-kv/cairn/internal/base/address"
 )
 
 // acceptCommonSpellings has every flag of cmd and its subcommands take durations and addresses as etcd's and
@@ -90,72 +90,30 @@ func respellSeconds(text string) (string, error) {
 // addresses is a flag that takes HOST:PORT or a URL.
 type addresses struct {
 	pflag.Value
-	flag    *pflag.Flag
-	schemes []string // of the URLs that were given last
+	flag  *pflag.Flag
+	given address.List // last
 }
 
-// keepsScheme reports whether the flag's addresses are for etcd's clients, which go by a URL's scheme.
-func (a *addresses) keepsScheme() bool {
-	return a.flag.Name == "endpoints" || a.flag.Name == "client-advertise"
-}
-
-func (a *addresses) Set(text string) error {
-	var list []string
-	a.schemes = nil
-	for _, item := range strings.Fields(strings.ReplaceAll(text, ",", " ")) {
-		scheme, address, err := splitAddress(item, a.keepsScheme())
-		if err != nil {
-			return err
-		}
-		if a.keepsScheme() && scheme != "" {
-			address = scheme + "://" + address
-		}
-		if a.schemes = append(a.schemes, scheme); !slices.Contains(list, address) {
-			list = append(list, address)
-		}
+func (a *addresses) Set(text string) (err error) {
+	parse := address.Parse
+	if a.Type() == "string" {
+		parse = address.ParseString
 	}
-	switch {
-	case len(list) == 0 && a.flag.DefValue != "": // which would listen on every address
+	if a.given, err = parse(a.flag.Name, text); err != nil {
+		return err
+	}
+	if a.given.String() == "" && a.flag.DefValue != "" { // which would listen on every address
 		return fmt.Errorf("write HOST:PORT, as in %s", strings.Trim(a.flag.DefValue, "[]"))
-	case len(list) > 1 && a.Type() == "string" && a.flag.Name != "client-listen":
-		return fmt.Errorf("give one address, as in %s", list[0])
 	}
-	return a.Value.Set(strings.Join(list, ","))
+	return a.Value.Set(a.given.String())
 }
 
-// splitAddress takes HOST:PORT or a URL. One for clients may lack its port, as a balancer's does.
-func splitAddress(text string, forClients bool) (scheme, address string, _ error) {
-	scheme, address, isURL := strings.Cut(text, "://")
-	if !isURL {
-		scheme, address = "", text
-	}
-	scheme, address = strings.ToLower(scheme), strings.TrimSuffix(address, "/")
-	if _, err := strconv.ParseUint(address, 10, 16); err == nil {
-		return "", "", fmt.Errorf("write HOST:PORT, as in 127.0.0.1:%s", address)
-	}
-	_, port, _ := net.SplitHostPort(address)
-	_, badPort := strconv.ParseUint(port, 10, 16)
-	hostAlone := forClients && address != "" && !strings.Contains(address, ":")
-	if isURL && scheme != "http" && scheme != "https" || strings.ContainsAny(address, "/@=?#") || badPort != nil && !hostAlone {
-		return "", "", errors.New("write HOST:PORT, http://HOST:PORT or https://HOST:PORT, with an IPv6 host in brackets")
-	}
-	return scheme, address, nil
-}
-
-// checkSchemes refuses a URL to listen on whose scheme is not what would be served.
-// The peers' port takes either: it always has TLS, and only nodes dial it.
+// checkSchemes comes once all flags are set, since it depends on --cert-file.
 func checkSchemes(flags *pflag.FlagSet) (err error) {
 	certificate, _ := flags.GetString("cert-file")
 	flags.VisitAll(func(f *pflag.Flag) {
-		a, ok := f.Value.(*addresses)
-		switch secure := ok && slices.Contains(a.schemes, "https"); {
-		case secure && (f.Name == "http-listen" || f.Name == "listen"):
-			err = fmt.Errorf("--%s never has TLS: write http://%s", f.Name, a)
-		case f.Name != "client-listen":
-		case secure && certificate == "":
-			err = errors.New("--client-listen has an https:// URL, which needs --cert-file and --key-file")
-		case certificate != "" && slices.Contains(a.schemes, "http"):
-			err = errors.New("--client-listen has an http:// URL, but with --cert-file all its addresses have TLS: write https://")
+		if a, ok := f.Value.(*addresses); ok {
+			err = cmp.Or(a.given.CheckSchemes(certificate != ""), err)
 		}
 	})
 	return err
