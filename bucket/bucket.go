@@ -5,6 +5,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"time"
 )
@@ -130,6 +131,46 @@ func Buffer(ctx context.Context, n int64) []byte {
 		return buffer[:n]
 	}
 	return make([]byte, n)
+}
+
+type progressKey struct{}
+
+// WithProgress returns a context under which a get calls arrived as its bytes come in, with how
+// many it has so far. That tells a slow get from one that hangs. A backend that takes no time need not call it.
+func WithProgress(ctx context.Context, arrived func(bytes int64)) context.Context {
+	return context.WithValue(ctx, progressKey{}, arrived)
+}
+
+// Progress returns what ctx wants a get to call, or nil.
+func Progress(ctx context.Context) func(bytes int64) {
+	arrived, _ := ctx.Value(progressKey{}).(func(int64))
+	return arrived
+}
+
+// progressBytes is the most that is read between two reports of progress, since a file returns nothing until it has all that was asked for.
+const progressBytes = 32 << 10
+
+// ReadBody returns the n bytes of a get's result, with ctx's buffer, and reports its progress.
+func ReadBody(ctx context.Context, body io.Reader, n int64) ([]byte, error) {
+	if arrived := Progress(ctx); arrived != nil {
+		body = &reportingReader{body: body, arrived: arrived}
+	}
+	data := Buffer(ctx, n)
+	_, err := io.ReadFull(body, data)
+	return data, err
+}
+
+type reportingReader struct {
+	body    io.Reader
+	bytes   int64
+	arrived func(int64)
+}
+
+func (r *reportingReader) Read(p []byte) (int, error) {
+	n, err := r.body.Read(p[:min(len(p), progressBytes)])
+	r.bytes += int64(n)
+	r.arrived(r.bytes)
+	return n, err
 }
 
 type loggerKey struct{}

@@ -18,6 +18,6 @@ A slow link would still outlast any limit, so the time of that reading is not he
 
 **Weighed, and not built.** To keep what was read across epochs would still cost a takeover for every 10 s of reading.
 
-**Cost.** A winner that can put the head but cannot get a chunk gives way later, by the time that two reads take to fail with their retries. On a slow link a takeover still waits for the download.
+**Cost.** A winner that can put the head but cannot get a chunk gives way later, by the time that two reads take to fail with their retries. If they hung, [that was minutes](bug-mended-1-a-winner-whose-reads-hang.md). On a slow link a takeover still waits for the download.
 
 **Test.** `TestATakeoverEndsHoweverLongTheChunksTakeToRead` in test/sim, with a planted mistake.

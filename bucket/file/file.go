@@ -111,8 +111,7 @@ func (s *store) read(ctx context.Context, name string, offset, length int64) ([]
 	if rest := max(info.Size()-offset, 0); length < 0 || length > rest {
 		length = rest
 	}
-	data := bucket.Buffer(ctx, length)
-	_, err = io.ReadFull(io.NewSectionReader(f, offset, length), data)
+	data, err := bucket.ReadBody(ctx, io.NewSectionReader(f, offset, length), length)
 	return data, info, err
 }
 

@@ -82,8 +82,10 @@ type weather struct {
 	slowRecord   time.Duration // they alone take this much longer
 	// collidingChunks is how much longer a put of a chunk takes. Those of one name that overlap in that time all fail.
 	collidingChunks time.Duration
-	cannotGet       string // the name of one object
-	ignoresChunks   bool   // their reads are never answered
+	cannotGet       string        // the name of one object
+	ignoresChunks   bool          // their reads are never answered
+	beginsChunks    bool          // but for their first bytes
+	lateChunks      time.Duration // their reads wait this long for the first byte
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -119,6 +121,9 @@ func (r remote) transfer(ctx context.Context, link *bandwidth, bytes int, guarde
 			return err
 		}
 		left -= part
+		if arrived := bucket.Progress(ctx); arrived != nil {
+			arrived(int64(bytes) - left)
+		}
 	}
 	return nil
 }
@@ -197,8 +202,17 @@ func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 }
 
 func (r remote) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if r.p.node.weather.ignoresChunks && strings.HasPrefix(name, objname.ChunksPrefix) {
+	switch weather := &r.p.node.weather; {
+	case !strings.HasPrefix(name, objname.ChunksPrefix):
+	case weather.ignoresChunks:
+		if arrived := bucket.Progress(ctx); arrived != nil && weather.beginsChunks {
+			arrived(length / 2)
+		}
 		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
+	case weather.lateChunks > 0:
+		if err := r.p.sleep(ctx, weather.lateChunks/time.Duration(r.p.w.running.parallel)); err != nil {
+			return nil, err
+		}
 	}
 	data, err := request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
 	return data, cmp.Or(err, r.download(ctx, len(data)))

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -154,11 +155,13 @@ func (p *process) TraceTail(h head.Head, beyond entry.Index, done func(protocol.
 	})
 }
 
-func (p *process) ReadTail(chunks []bucket.Object, after entry.Position, done func([]*entry.Entry, error)) {
+func (p *process) ReadTail(chunks []bucket.Object, after entry.Position, done func([]*entry.Entry, error)) func() int64 {
+	var arrived atomic.Int64
 	ask(p, done, func() ([]*entry.Entry, error) {
 		p.w.running.parallel = len(chunks)
-		return p.archive.ReadTail(p.ctx, chunks, after)
+		return p.archive.ReadTail(p.ctx, chunks, after, &arrived)
 	})
+	return arrived.Load
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

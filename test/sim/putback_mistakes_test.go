@@ -37,7 +37,15 @@ func init() {
 		mistake{name: "a winner opens before it has read those chunks", story: "TestAThrottledWinnerInherits", edits: []edit{
 			{traces, "k.done && l.hasTail()", "k.done && (l.hasTail() || true)"}}},
 		mistake{name: "a winner gives way while it reads those chunks", story: "TestATakeoverEndsHoweverLongTheChunks", edits: []edit{
-			{"replication/protocol/flush.go", "max(l.since, l.win.tail.busyAt)", "l.since"}}},
+			{"replication/protocol/flush.go", "max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail()", "l.since+2*limit"}}},
+		mistake{name: "a read of those chunks that hangs counts as progress", story: "TestAWinnerWhoseReadsOfChunksHang", edits: []edit{
+			{"replication/protocol/tail.go", "bytes > t.counted", "bytes >= t.counted"}}},
+		mistake{name: "bytes that arrive again count as progress", story: "TestAWinnerWhoseReadsOfChunksStopHalfway", edits: []edit{
+			{"storage/archive/unnamed.go", "furthest = bytes", ""}}},
+		mistake{name: "only a whole chunk counts as progress", story: "TestAWinnerWaitsForAChunkThatIsOnlySlow", edits: []edit{
+			{"storage/archive/unnamed.go", "bucket.WithProgress(ctx, got)", "ctx"}}},
+		mistake{name: "a winner has less patience with a get than the bucket has", story: "TestAWinnerWaitsForAChunkThatIsOnlySlow", edits: []edit{
+			{"replication/protocol/flush.go", " && !l.getsOnWithTail()", ""}}},
 		mistake{name: "a record is given up before a read is allowed again", story: "TestOneOfThreeVotersTakesOverAtOneRead", edits: []edit{
 			{"storage/archive/roster/records.go", "recordRounds = 4", "recordRounds = 1"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{

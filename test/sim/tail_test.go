@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // hideLastChunks has a leader confirm that many chunks through the bucket while the others are away, and die. Its record is
@@ -96,8 +95,40 @@ func TestATakeoverEndsHoweverLongTheChunksTakeToRead(t *testing.T) {
 	}
 }
 
-func TestAWinnerWhoseReadsOfChunksHangGivesWay(t *testing.T) {
-	known.Bug(t, "mended-1", "the winner has given way")
+// One chunk takes longer than a read may be silent, or its first byte takes nearly as long as the bucket allows.
+func TestAWinnerWaitsForAChunkThatIsOnlySlow(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(n *node, chunkBytes int64){
+		"slow link": func(n *node, chunkBytes int64) { n.downlink.bytesPerSecond = chunkBytes / 25 },
+		"late":      func(n *node, _ int64) { n.weather.lateChunks = requestTimeout - second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := tailPlan()
+			p.valueBytes = 64 << 10
+			tell(t, p, func(w *world) {
+				back := w.hideLastChunks(1, cutOff)
+				_, chunks, err := w.auditor().TraceTail(context.Background(), &w.head.Head, w.head.Tip.Index)
+				w.expect(err == nil && len(chunks) > 0, "a chunk is not named")
+				var bytes int64
+				for _, c := range chunks {
+					bytes += c.Bytes
+				}
+				for _, n := range w.nodes {
+					w.after(ms, func() { hinder(n, bytes) }) // since back clears the weather
+				}
+				back()
+				w.clearWeather()
+			})
+		})
+	}
+}
+
+func TestAWinnerWhoseReadsOfChunksHangGivesWay(t *testing.T) { hangWinnersReads(t, false) }
+
+// Each attempt brings the same bytes again.
+func TestAWinnerWhoseReadsOfChunksStopHalfwayGivesWay(t *testing.T) { hangWinnersReads(t, true) }
+
+func hangWinnersReads(t *testing.T, halfway bool) {
 	tell(t, tailPlan(), func(w *world) {
 		old := w.holder()
 		back := w.hideLastChunks(3, cutOff)
@@ -108,7 +139,7 @@ func TestAWinnerWhoseReadsOfChunksHangGivesWay(t *testing.T) {
 				w.after(ms, hinderWinner)
 				return
 			}
-			winner.weather.ignoresChunks = true
+			winner.weather.ignoresChunks, winner.weather.beginsChunks = true, halfway
 			w.after(2*w.config.Lease, func() {
 				w.expect(w.holder() != winner, "the winner has given way")
 				winner.weather.ignoresChunks = false

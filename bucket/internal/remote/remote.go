@@ -172,8 +172,7 @@ func (s *store) get(ctx context.Context, name string, offset, length int64) (got
 	if got.Bytes == nil || *got.Bytes < 0 || *got.Bytes > objectBytesMax {
 		return got, nil, errors.New("the answer has no plausible Content-Length")
 	}
-	data = bucket.Buffer(ctx, *got.Bytes)
-	_, err = io.ReadFull(got.Body, data)
+	data, err = bucket.ReadBody(ctx, got.Body, *got.Bytes)
 	return got, data, err
 }
 

@@ -81,7 +81,7 @@ func (l *leader) ailing() bool {
 	if l.put != nil && l.put.landing != nil {
 		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
 	}
-	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit ||
+	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() ||
 		len(l.uploads) > 0 && l.uploads[0].failures > 1 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -10,6 +12,9 @@ import (
 // So they halt nobody. But they are a part of that leader's log, and a winner that has not followed it to its end
 // inherits those that go on from its own. They are harmless if they were never confirmed, and precious if they were.
 
+// tailSilence is how long a read of them may bring nothing new. The bucket ends a get that hangs after 15 s, and this leaves time to repeat it.
+const tailSilence = 16 * time.Second
+
 // A tail is what a winner inherits from such chunks.
 type tail struct {
 	chunks  []bucket.Object // that are yet to be read
@@ -18,8 +23,10 @@ type tail struct {
 	singly  bool // a read has failed, and a bucket that throttles may never answer them all at once
 	stuck   bool // the last read failed, though it was of one chunk
 	retryAt MonoTime
-	// busyAt is when the winner was last reading them, and not stuck. That time is not held against it,
-	// since its successor would begin again.
+	arrived func() int64 // the bytes of the read that is under way
+	counted int64        // of those
+	// busyAt is when a read last began, got new bytes or ended, unless the winner was stuck. The time
+	// until then is not held against it, since its successor would begin again.
 	busyAt MonoTime
 }
 
@@ -52,7 +59,9 @@ func (l *leader) traceTail(copies int, h head.Head) request {
 func (l *leader) hasTail() bool {
 	t := &l.win.tail
 	if t.reading && !t.stuck {
-		t.busyAt = l.now
+		if bytes := t.arrived(); bytes > t.counted {
+			t.counted, t.busyAt = bytes, l.now
+		}
 	}
 	if len(t.chunks) == 0 || t.reading || l.now < t.retryAt {
 		return len(t.chunks) == 0
@@ -65,17 +74,28 @@ func (l *leader) hasTail() bool {
 	if t.singly {
 		next = next[:1]
 	}
-	t.reading = true
-	l.env.ReadTail(next, after, func(entries []*entry.Entry, err error) {
+	if t.reading, t.counted = true, 0; !t.stuck {
+		t.busyAt = l.now
+	}
+	t.arrived = l.env.ReadTail(next, after, func(entries []*entry.Entry, err error) {
+		if err == nil || !t.stuck {
+			t.busyAt = l.now
+		}
 		t.entries, t.reading, t.stuck = append(t.entries, entries...), false, err != nil && t.singly
 		if err != nil {
 			t.singly, t.retryAt = true, l.now+l.ProgressTimeout
 			l.logger.Error("cannot serve before the chunks that follow the head are read", "error", err)
 			return
 		}
-		t.chunks, t.busyAt = t.chunks[len(next):], l.now
+		t.chunks = t.chunks[len(next):]
 	})
 	return false
+}
+
+// getsOnWithTail reports whether a read is under way that is not yet taken to hang.
+func (l *leader) getsOnWithTail() bool {
+	t := &l.win.tail
+	return t.reading && !t.stuck && l.now < t.busyAt+tailSilence
 }
 
 // open makes the epoch's first entry, after the tail.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -63,7 +64,8 @@ func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index
 
 // ReadTail returns the entries of those chunks that go on from a position without a gap: some, even with an error.
 // It passes over a chunk that cannot be opened, and the jump of a recovery that was undone.
-func (a *Archive) ReadTail(ctx context.Context, chunks []bucket.Object, after entry.Position) (tail []*entry.Entry, _ error) {
+// It adds to arrived each byte that comes in, but only once, however often a get begins again.
+func (a *Archive) ReadTail(ctx context.Context, chunks []bucket.Object, after entry.Position, arrived *atomic.Int64) (tail []*entry.Entry, _ error) {
 	// No head names them, so their damage is none of the keeper's business.
 	aside := New(a.bucket, Options{Keys: a.opts.Keys, Parallelism: a.opts.Parallelism, TransferBytes: a.opts.TransferBytes,
 		Now: a.opts.Now, Sleep: a.opts.Sleep, Logger: a.opts.Logger})
@@ -75,7 +77,17 @@ func (a *Archive) ReadTail(ctx context.Context, chunks []bucket.Object, after en
 		}
 	}
 	read := func(ctx context.Context, o bucket.Object) ([]entry.Record, error) {
-		records, err := aside.readListedChunk(ctx, o)
+		var furthest int64
+		got := func(bytes int64) {
+			if bytes > furthest {
+				arrived.Add(bytes - furthest)
+				furthest = bytes
+			}
+		}
+		records, err := aside.readListedChunk(bucket.WithProgress(ctx, got), o)
+		if err == nil {
+			got(o.Bytes) // not every backend reports
+		}
 		if IsDamage(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, ErrGone) || errors.As(err, new(crypt.Mismatch)) {
 			return nil, nil
 		}

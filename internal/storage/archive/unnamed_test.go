@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -29,7 +30,7 @@ func wantTail(t *testing.T, l *archivetest.Leader, h head.Head, last, want entry
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, e := range archivetest.Must(a.ReadTail(l.Ctx, chunks, last)) {
+	for _, e := range archivetest.Must(a.ReadTail(l.Ctx, chunks, last, new(atomic.Int64))) {
 		if !e.Follows(last) {
 			t.Fatalf("%v does not follow %v", e.Position, last)
 		}
