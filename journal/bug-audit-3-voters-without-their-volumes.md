@@ -19,7 +19,7 @@ A new process on a voter's disk takes no part in (c) or (f) for 1.35 s. It need 
 
 **Cost.** A small sync every 400 ms on each node. After a quorum has lost power, or its volumes have moved, the takeover waits until 1.35 s after the start, and rests on clocks' rates within 10%.
 If the disks of too many voters fail, or take over a second to sync, reads are vouched for by the head, a quarter of a second later.
-The fix had [a hole](bug-touch-1-a-moved-directory-still-vouched.md), and stopped reads [with the line of succession open](bug-touch-2-failed-disks-kept-the-line-open.md) and [in an outage](bug-touch-3-disks-that-stop-reads-in-an-outage.md). Part of the last is still open.
+The fix had holes for [a moved directory](bug-touch-1-a-moved-directory-still-vouched.md) and [a full disk](bug-touch-5-a-full-disk-still-vouched.md), and stopped reads [with the line of succession open](bug-touch-2-failed-disks-kept-the-line-open.md) and [in an outage](bug-touch-3-disks-that-stop-reads-in-an-outage.md). Part of the last is still open.
 A node of 13136ef0 neither keeps the lease nor waits for it, so all voters need the upgrade.
 
 **Tests.** `TestVotersThatHaveLostTheirVolumesVouchForNoRead` and `TestNoTakeoverCountsADiskBeforeItsLeaseIsOver` in test/sim, with four planted mistakes, and the model in test/model/disklease. The scripts that first showed it pass.

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,23 +33,39 @@ func (l *Log) LockID() (file, held uint64) {
 }
 
 // Touch makes a stamp durable in the lock's file, which shows that this process still has the disk.
-// A disk that says that it is full has shown that too. Touch may run beside any other call.
+// On a full disk that stamp is 0. Touch may run beside any other call.
 func (l *Log) Touch(stamp uint64) error {
 	lock, ok := l.lock.(osLock)
 	if !ok {
 		return nil
 	}
-	_, err := lock.WriteAt(binary.LittleEndian.AppendUint64(nil, stamp), 0)
-	if err == nil {
-		err = lock.Sync()
-	}
+	err := writeStamp(lock, stamp)
 	if lock.lost() { // an open file takes writes though its directory has been moved away
 		return fmt.Errorf("%s: %w", lockName, ErrGone)
 	}
-	if isFull(err) {
-		return nil
-	}
 	return err
+}
+
+type stampFile interface {
+	io.WriterAt
+	Truncate(size int64) error
+	Sync() error
+}
+
+func writeStamp(f stampFile, stamp uint64) error {
+	_, err := f.WriteAt(binary.LittleEndian.AppendUint64(nil, stamp), 0)
+	if err == nil {
+		err = f.Sync()
+	}
+	if !isFull(err) {
+		return err
+	}
+	// The kernel knows that a disk is full without asking it. To empty the file takes no space, and leaves no
+	// earlier process's stamp. It changes the file's times even if that is empty already, so the sync must reach the disk.
+	if err := f.Truncate(0); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // Stamp returns that of the last Touch of this directory, or 0.
