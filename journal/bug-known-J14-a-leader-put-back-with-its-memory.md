@@ -22,6 +22,27 @@ If they had lost it meanwhile, it closed the epoch by itself, with its own log.
 **A second reader** tried to tell each pair of runs apart, and refuted neither.
 
 **A third reading** found that each pair is alike only while the write is in no chunk. From its upload until a head names it, the bucket has a trace. A winner that was away or has just started [now inherits that chunk](bug-known-N13-a-rollback-with-the-records.md#chunks-of-the-heads-own-leader).
-An ordinary failover does not look for it, and nor does a leader for a chunk that it has forgotten. Neither was built: the first adds listings to every failover under load, and both leave the second before the upload as it is.
+An ordinary failover did not look for it, and nor did a leader for a chunk that it had forgotten. Both were then built, and one was kept. Both leave the second before the upload as it is.
 
-**Tests.** The stories of amnesia_test.go in test/sim, six planted mistakes, and a model in test/model/putback. The seeds are in [N13](bug-known-N13-a-rollback-with-the-records.md).
+**A leader's forgotten chunk: fixed.** A leader that hears no quorum already lists the chunks that begin after its tip, before it goes by the bucket. It now compares its own among them with its log, by the checksum in the name.
+It reads one that differs, and gives way if that follows the tip. To go by the name alone would stop a sound leader at a leftover of an abandoned branch. Other runs make no further request.
+It does not find a chunk behind another unnamed one that it does remember, nor any before a head has named an entry of its epoch.
+
+**An ordinary failover: tried, and not kept.** In the first form every winner looked as one does that was away. In the second it made one listing, or two at once, with prefixes short enough to cover all from the tip to the end of its log.
+Both kept the write in the story. These are the median gaps between confirmed writes in the simulation, of 15 seeds, and of 5 in the last row.
+
+| The leader is | Writes a second | As it is | First form | Second form |
+|---|---|---|---|---|
+| killed | 200 | 189 ms | 189 ms | 189 ms |
+| killed | 3,000 | 196 ms | 331 ms | 196 ms |
+| without power | 3,000 | 377 ms | 507 ms | 377 ms |
+| cut off from its followers | 200 | 397 ms | 480 ms | 480 ms |
+| cut off from its followers | 3,000 | 397 ms | 622 ms | 490 ms |
+| the same, with values of 16 kB, and followers that download 256 kB a second | 200 | 414 ms | not run | 15.5 s, at worst 21.8 s |
+
+The second form passed the 94 stories of takeovers and links that were run to their end. But a leader that is cut off goes on uploading writes that nobody has confirmed, and their chunks look just like the precious one.
+So after a plain cut the winner must download them all before it serves. In the last row that outlasts the 20 s for which a node holds a write, and the 6 s after which `/serving` fails.
+And a short prefix also covers older chunks, so a burst after quiet hours would put a listing of many pages into the failover. That was not measured.
+`TestAWriteInAChunkSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBack` is marked.
+
+**Tests.** The stories of amnesia_test.go in test/sim, nine planted mistakes, and a model in test/model/putback. The seeds are in [N13](bug-known-N13-a-rollback-with-the-records.md).

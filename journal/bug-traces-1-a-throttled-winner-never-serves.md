@@ -45,7 +45,8 @@ A takeover still needs two reads where it needed one. In six runs of that test s
 The last two records that a call needs are now tried for over 2 s. In 500 seeds the median gap was 2.3 s, and the worst 5.8 s. It costs 2 s more to learn that such a record cannot be read.
 
 **Not mended.** Without voters, at one read a second and with clients waiting, a simulated standby may win and not serve within 90 s. A trace shows its own checks of the head overlapping, and taking each other's reads.
-One check at a time is left to try. With one client, six real standbys of six served within 14 s.
+One check at a time was tried, for a winner that has not opened its epoch and whose last read failed. The same 14 seeds of 30 failed with it as without.
+With one client, six real standbys of six served within 14 s.
 
 **Tests.** `TestAThrottledStandbyTakesOver` and `TestTheLastOfTwoVotersTakesOverOnAThrottledBucket` in test/sim, each with a planted mistake. The first one's first draft allowed two reads a second, and it has the finder's three.
 `TestOneOfThreeVotersTakesOverAtOneReadASecond` has one too. `TestAStandbyTakesOverAtOneReadASecond` shows what is left, and is marked as expected to fail.

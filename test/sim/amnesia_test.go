@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,11 @@ import (
 // putLeaderBack has the leader commit entries with the help of so many followers, and puts its machine back, with its memory,
 // to where it began. Of the run that was undone nothing is left but what it told them. It stays paused and cut off until resume.
 func (w *world) putLeaderBack(told int) (old *node, resume func()) {
+	old, _, resume = w.undoLeadersAppend(told)
+	return old, resume
+}
+
+func (w *world) undoLeadersAppend(told int) (old *node, undone *protocol.Append, resume func()) {
 	w.idle = true
 	w.runFor(3 * second)
 	w.afterRenewal()
@@ -31,7 +37,7 @@ func (w *world) putLeaderBack(told int) (old *node, resume func()) {
 	}
 	w.runFor(20 * ms)
 	w.expect(w.newest().Position() == last, "the entries have been shown")
-	return old, both(heal, image.resume)
+	return old, a, both(heal, image.resume)
 }
 
 // It makes other entries at once, and more of them.
@@ -107,6 +113,60 @@ func TestALeaderThatIsPutBackWithItsMemoryDoesNotSucceedItself(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It had uploaded those entries, and put no head since.
+func TestALeaderThatIsPutBackWithItsMemoryFindsTheChunkThatItHasForgotten(t *testing.T) {
+	t.Parallel()
+	for _, writes := range []int{0, 5} { // that it first takes in their place
+		t.Run(fmt.Sprint(writes), func(t *testing.T) { forgetAChunk(t, writes) })
+	}
+}
+
+func forgetAChunk(t *testing.T, writes int) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, undone, resume := w.undoLeadersAppend(2)
+		var records []entry.Record
+		for _, e := range undone.Entries {
+			records = append(records, entry.Record{Entry: e})
+		}
+		_, err := w.auditor().PutChunk(context.Background(), w.head.Cluster, undone.Epoch, undone.After, records)
+		w.expect(err == nil && undone.After == w.head.Tip, "a chunk follows the tip")
+		others := w.others(old)
+		heal := both(w.isolate(old), both(others[0].cutFromBucket(), others[1].cutFromBucket()))
+		for range writes {
+			w.probe(second, []*node{old})
+		}
+		resume()
+		served := w.probe(5*second, []*node{old})
+		w.runFor(5 * second)
+		w.expect(!served(old), "it does not serve")
+		heal()
+		w.awaitService(2*w.config.Lease, w.nodes...)
+		w.idle = false
+	})
+}
+
+// It has the leader's epoch and the next index, but does not follow the tip.
+func TestALeaderPassesOverAChunkOfAnotherBranch(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		leader, other := w.holder(), w.head.Tip
+		other.Checksum++
+		e := entry.Next(other, other.Epoch, w.newest().Stamp(), entry.Body{})
+		_, err := w.auditor().PutChunk(context.Background(), w.head.Cluster, other.Epoch, other, []entry.Record{{Entry: e}})
+		w.expect(err == nil, "a chunk can be put")
+		for _, n := range w.others(leader) {
+			n.kill()
+		}
+		w.runFor(second)
+		w.awaitService(3*second, leader)
+		for _, n := range w.others(leader) {
+			n.start()
+		}
+		w.idle = false
+	})
 }
 
 // To the leader it is as if it had been paused, and its followers had died.

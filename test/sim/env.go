@@ -148,6 +148,13 @@ func (p *process) TraceFlush(h head.Head, done func(entry.Position, error)) {
 	ask(p, done, func() (entry.Position, error) { return p.archive.TraceFlush(p.ctx, &h) })
 }
 
+func (p *process) TraceNext(h head.Head, done func(protocol.Traces, error)) {
+	ask(p, done, func() (protocol.Traces, error) {
+		made, next, err := p.archive.TraceNext(p.ctx, &h)
+		return protocol.Traces{Made: made, Tail: next}, err
+	})
+}
+
 func (p *process) TraceTail(h head.Head, beyond entry.Index, done func(protocol.Traces, error)) {
 	ask(p, done, func() (protocol.Traces, error) {
 		made, tail, err := p.archive.TraceTail(p.ctx, &h, beyond)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -24,13 +25,19 @@ func writeInIsolation(w *world, putBack bool) (old *node, others []*node, heal f
 	x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(0)}}, false)
 	leader.write(x, second)
 	w.runFor(50 * ms)
-	if last := leader.replica.Status().Last; putBack {
-		ack := &protocol.Ack{Epoch: last.Epoch, Matched: last.Index, Synced: last.Index, Last: last}
-		leader.do(image.node.index, func() { leader.replica.Receive(image.self, ack) })
+	if putBack {
+		leader.hearUndoneAck(image)
 	}
 	w.runFor(50 * ms)
 	w.expect(putBack == (x.revision != 0), "the write is confirmed if the follower acknowledged it")
 	return old, others, heal
+}
+
+// hearUndoneAck has a leader hear that a follower has all of its log, in a run of that follower's that was undone.
+func (p *process) hearUndoneAck(from *process) {
+	last := p.replica.Status().Last
+	ack := &protocol.Ack{Epoch: last.Epoch, Matched: last.Index, Synced: last.Index, Last: last}
+	p.do(from.node.index, func() { p.replica.Receive(from.self, ack) })
 }
 
 // outliveTheLeader has the leader's machine die after writeInIsolation, and the two followers go on.
@@ -49,6 +56,41 @@ func outliveTheLeader(w *world, putBack bool) {
 func TestAWriteSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory(t *testing.T) {
 	known.Bug(t, "J14", "two histories")
 	tell(t, usualPlan(3, 3), func(w *world) { outliveTheLeader(w, true) })
+}
+
+// The follower's clock is put back too, so to both followers this is an ordinary failover. The chunk is the only trace.
+func TestAWriteInAChunkSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBack(t *testing.T) {
+	known.Bug(t, "J14", "two histories")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(6 * second)
+		w.afterRenewal()
+		old, others := w.holder(), w.others(w.holder())
+		leader := old.process
+		put := func() *write {
+			x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(0)}}, false)
+			leader.write(x, second)
+			return x
+		}
+		put()
+		w.runFor(w.config.FlushInterval - 150*ms) // so its chunk is about to be cut
+		heal := w.isolate(old)
+		x := put()
+		w.runFor(10 * ms)
+		last := leader.replica.Status().Last
+		leader.hearUndoneAck(others[0].process)
+		w.runFor(10 * ms)
+		w.expect(x.revision != 0, "the write is confirmed")
+		w.finely("a chunk that the head does not name has it", func() bool {
+			_, chunks, _ := w.auditor().TraceTail(context.Background(), &w.head.Head, last.Index-1)
+			return len(chunks) > 0
+		})
+		old.losePower()
+		w.awaitService(5*second, others...)
+		heal()
+		old.start()
+		w.idle = false
+	})
 }
 
 func TestAWriteSurvivesThoughTheFollowerThatHadItIsPutBackWithItsMemory(t *testing.T) {

@@ -70,6 +70,12 @@ func init() {
 			{"replication/protocol/takeover.go", "m.disowned() || ", ""}}},
 		mistake{name: "a leader that was put back takes over", story: "TestALeaderThatIsPutBackWithItsMemoryDoesNotSucceedItself", edits: []edit{
 			{"replication/protocol/leaderless.go", "!m.disowned() && ", ""}}},
+		mistake{name: "a leader passes over a chunk that it has forgotten", story: "FindsTheChunkThatItHasForgotten", edits: []edit{
+			{"replication/protocol/amnesia.go", "l.checkOwnEntries(entries[n-1].Position)", ""}}},
+		mistake{name: "a leader knows a chunk that it has forgotten by its range alone", story: "FindsTheChunkThatItHasForgotten", edits: []edit{
+			{"replication/protocol/amnesia.go", " && l.log.position(c.Last).Checksum == c.Checksum", ""}}},
+		mistake{name: "a leader takes another branch's chunk for one that it has forgotten", story: "TestALeaderPassesOverAChunkOfAnotherBranch", edits: []edit{
+			{"storage/archive/unnamed.go", "records[0].Follows(after) && ", ""}}},
 		mistake{name: "a leader takes a head that it does not remember for its own", story: "TestALeaderThatIsPutBackWithItsMemoryDoesNotSucceedItself", edits: []edit{
 			{"replication/protocol/lease.go", "m.checkOwnHead(&v.Head)", ""}}},
 	)

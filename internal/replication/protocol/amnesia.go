@@ -3,8 +3,10 @@ package protocol
 import (
 	"slices"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A machine that is put back with its memory has the same incarnation, and has forgotten what it did since. A leader
@@ -23,6 +25,34 @@ func (m *Machine) checkOwnEntries(theirs entry.Position) {
 func (m *Machine) checkOwnHead(h *head.Head) {
 	if h.Holder == m.Self && h.Counter > m.counterPut {
 		m.disown(h.Epoch)
+	}
+}
+
+// traceOwnChunks is a leader's look for a successor, which also finds a chunk of its own after h's tip that it has forgotten.
+// Only one that follows the tip by its checksums counts, since an abandoned branch may have used the same numbers.
+func (l *leader) traceOwnChunks(copies int, h head.Head) request {
+	remembered := func(o bucket.Object) bool {
+		c, _ := objname.Parse(o.Name)
+		return l != l.leader || c.Writer != l.epoch || c.Last <= l.log.base.Index ||
+			c.Last <= l.log.last().Index && l.log.position(c.Last).Checksum == c.Checksum
+	}
+	return func(answered func(error)) {
+		hedge(copies, func(done func(Traces, error)) { l.env.TraceNext(h, done) }, func(found Traces, err error) {
+			if found.Made.Index != 0 {
+				l.noteMade(found.Made)
+			}
+			strange := slices.DeleteFunc(found.Tail, remembered)
+			if len(strange) == 0 {
+				answered(err)
+				return
+			}
+			l.env.ReadTail(strange, h.Tip, func(entries []*entry.Entry, err error) {
+				if n := len(entries); n > 0 && l == l.leader {
+					l.checkOwnEntries(entries[n-1].Position)
+				}
+				answered(err)
+			})
+		})
 	}
 }
 

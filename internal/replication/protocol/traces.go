@@ -146,6 +146,9 @@ func (m *Machine) traces(copies int, singly bool) []request {
 			if requests, parts = append(requests, l.traceTail(copies, h)), nil; wide {
 				parts = [][]entry.Index{{1}}
 			}
+		} else if l != nil && l.opened() && len(m.head.Voters) > 1 && h.Tip.Epoch == m.epoch {
+			requests = append(requests, l.traceOwnChunks(copies, h))
+			continue
 		}
 		for _, thousands := range parts {
 			ask(m.noteMade, func(done func(entry.Position, error)) { m.env.TraceSuccessor(h, thousands, done) })

@@ -33,7 +33,7 @@ func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands [
 		prefixes = append(prefixes, thousandPrefix(h.Cluster, first/1000+n))
 	}
 	if prefixes == nil {
-		prefixes = []string{fmt.Sprintf("%s%016d-", objname.Folder(objname.ChunksPrefix, h.Cluster), first)}
+		prefixes = []string{nextPrefix(h)}
 	}
 	lists, err := collect(ctx, a, prefixes, a.List)
 	if err != nil {
@@ -61,6 +61,11 @@ func (a *Archive) successorAmong(ctx context.Context, h *head.Head, listed []buc
 		return head.Chunk{}, err
 	}
 	return a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return madeSince(c, c.After) })
+}
+
+// nextPrefix is that of the chunks which begin just after h's tip.
+func nextPrefix(h *head.Head) string {
+	return fmt.Sprintf("%s%016d-", objname.Folder(objname.ChunksPrefix, h.Cluster), h.Tip.Index+1)
 }
 
 // thousandPrefix is that of the chunks which begin in the nth thousand of entries.

@@ -17,6 +17,19 @@ import (
 
 // This file reads the tail of a leader's log from chunks that the head does not name.
 
+// TraceNext is TraceSuccessor for the chunk after the tip. If it finds no successor, it returns the chunks that begin there.
+func (a *Archive) TraceNext(ctx context.Context, h *head.Head) (entry.Position, []bucket.Object, error) {
+	ctx = withoutRetries(ctx)
+	listed, err := a.List(ctx, nextPrefix(h))
+	if err != nil {
+		return entry.Position{}, nil, err
+	}
+	if c, err := a.successorAmong(ctx, h, listed); err != nil || c.Last.Index != 0 {
+		return c.Last, nil, err
+	}
+	return entry.Position{}, listed, nil
+}
+
 // TraceTail is TraceSuccessor for the tip's own thousand. It also returns the chunks that reach beyond an index,
 // and that no later epoch wrote than h spans. The latest writer's come first.
 func (a *Archive) TraceTail(ctx context.Context, h *head.Head, beyond entry.Index) (entry.Position, []bucket.Object, error) {

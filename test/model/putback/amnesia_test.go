@@ -25,12 +25,13 @@ func reaches[S comparable](first []S, next func(S) []S, wrong func(S) bool) bool
 
 const entriesMax = 3
 
-type amnesiaRules struct{ replacesEntries, clampsAcks, keepsEntries, stillSeals bool }
+type amnesiaRules struct{ replacesEntries, clampsAcks, keepsEntries, stillSeals, ignoresChunk bool }
 
 type amnesiaState struct {
 	confirmed           string
 	own                 string
 	followers           [2]string
+	uploaded            bool // a chunk that no head names has the confirmed entries
 	warned              bool // the rules could have known in time
 	disowned, restarted bool
 	lost                bool
@@ -46,6 +47,14 @@ func (r amnesiaRules) next(s amnesiaState) (next []amnesiaState) {
 	leads := !s.disowned && !s.restarted
 	step(leads && len(s.own) < entriesMax, func(n *amnesiaState) { n.own += "x" })
 	step(!s.restarted && s.disowned, func(n *amnesiaState) { n.restarted = true })
+	step(leads && s.uploaded, func(n *amnesiaState) { // it hears nobody, and looks before it goes by the bucket
+		n.warned = s.warned || !strings.Contains(s.followers[0]+s.followers[1], "x")
+		if n.disowned = !r.ignoresChunk; !n.disowned {
+			n.lost = s.own != ""
+		} else if !r.keepsEntries {
+			n.own = ""
+		}
+	})
 	for i, theirs := range s.followers {
 		step(leads && s.own != "" && (strings.HasPrefix(s.own, theirs) || r.replacesEntries), func(n *amnesiaState) { n.followers[i] = s.own })
 		step(leads, func(n *amnesiaState) { // it hears that follower
@@ -78,7 +87,9 @@ func (s *amnesiaState) takeOver(logs ...string) {
 func (r amnesiaRules) loses(mustBeWarned bool) bool {
 	var first []amnesiaState
 	for _, followers := range [][2]string{{"c", ""}, {"cc", ""}, {"c", "c"}, {"cc", "c"}, {"cc", "cc"}} {
-		first = append(first, amnesiaState{confirmed: followers[0], followers: followers, warned: followers[1] != ""})
+		for _, uploaded := range []bool{false, true} {
+			first = append(first, amnesiaState{confirmed: followers[0], followers: followers, uploaded: uploaded, warned: followers[1] != ""})
+		}
 	}
 	return reaches(first, r.next, func(s amnesiaState) bool { return s.lost && (s.warned || !mustBeWarned) })
 }
@@ -93,7 +104,7 @@ func TestALeaderThatLearnsWhatItHasForgottenLosesNothing(t *testing.T) {
 }
 
 func TestEachMistakeOfALeaderThatWasPutBackIsCaught(t *testing.T) {
-	for _, r := range []amnesiaRules{{replacesEntries: true}, {clampsAcks: true}, {keepsEntries: true}, {stillSeals: true}} {
+	for _, r := range []amnesiaRules{{replacesEntries: true}, {clampsAcks: true}, {keepsEntries: true}, {stillSeals: true}, {ignoresChunk: true}} {
 		if !r.loses(true) {
 			t.Errorf("not caught: %+v", r)
 		}
