@@ -15,6 +15,6 @@ A late snapshot or index still needs its key, since nothing else may have what i
 **Cost.** One more put of the head for each change of key.
 
 **A branch passed for an orphan.** That was known from reading, and shown by a unit test. After a rollback, a recovery that lacked the first branch's key passed over its chunk in silence.
-It now does without the key only of a chunk that was put no earlier than those which take its place. Otherwise it asks for it.
+It now does without the key only of a chunk that was put no earlier than those which take its place. Otherwise it asks for it. [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) has since replaced that rule.
 
 **Tests.** `TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff`, `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` was marked, and `TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces` guards the other side.

@@ -12,9 +12,15 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// DescribeChunksButOrphans is DescribeChunks, but does without the key of a chunk whose name shows that others have taken its place.
-// A put that was given up may land after its key has been retired. Any other chunk may be history whose key was left out.
-func (a *Archive) DescribeChunksButOrphans(ctx context.Context, listed []Listed) ([]head.Chunk, error) {
+// An Orphan is a chunk whose key is lacking, and whose name shows that others have taken its place. It may be a put that
+// landed after its key was retired, or a branch that a rollback has cut off. Its time cannot tell which, since a copy has new times.
+type Orphan struct {
+	Object string
+	Key    crypt.ID
+}
+
+// DescribeChunksButOrphans is DescribeChunks, but leaves the orphans to its caller. Any other chunk needs its key.
+func (a *Archive) DescribeChunksButOrphans(ctx context.Context, listed []Listed) ([]head.Chunk, []Orphan, error) {
 	type result struct {
 		chunk  head.Chunk
 		locked error
@@ -27,29 +33,28 @@ func (a *Archive) DescribeChunksButOrphans(ctx context.Context, listed []Listed)
 		return result{chunk: c}, err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var chunks []head.Chunk
 	for _, r := range results {
 		chunks = append(chunks, r.chunk)
 	}
+	byStart := slices.SortedFunc(slices.Values(chunks), func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
+	var orphans []Orphan
 	for i, r := range results {
 		if r.locked == nil {
 			continue
 		}
-		// A put that outlasted its key came after those that took its place. A branch that a rollback has cut off came before them.
-		var earlier []head.Chunk
-		for j, c := range chunks {
-			if !listed[j].Modified.After(listed[i].Modified) {
-				earlier = append(earlier, c)
-			}
+		if !isOrphan(listed[i].Name, byStart) {
+			return nil, nil, r.locked
 		}
-		slices.SortFunc(earlier, func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
-		if !isOrphan(listed[i].Name, earlier) {
-			return nil, r.locked
+		start, err := a.startOf(ctx, listed[i].Object)
+		if err != nil {
+			return nil, nil, err
 		}
+		orphans = append(orphans, Orphan{listed[i].Name, firstKey(start)})
 	}
-	return chunks, nil
+	return chunks, orphans, nil
 }
 
 // isOrphan reports whether chunks of its writer or a later one have each index of the named chunk,

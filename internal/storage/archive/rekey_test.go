@@ -16,7 +16,6 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -281,6 +280,7 @@ func TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate(t *testing.T) {
 	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
 	nameKeys(l, "new")
 	l.Replace(orphan, deposed.Contents(orphan))
+	Must(0, l.Archive.SaveLog(l.Ctx, head.SavedLog{Node: "a", Seen: l.Latest.Mark(), Base: l.Latest.Tip, Last: l.Latest.Tip}, nil))
 	l.Replace(objname.Head, nil)
 	l.Opts.Keys = crypttest.Ring(t, "new")
 	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); err != nil {
@@ -300,7 +300,7 @@ func TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces(t *testing.T) {
 			listed = append(listed, Listed{Object: o})
 		}
 		l.Opts.Keys = crypttest.Ring(t, given)
-		if _, err := l.Reader().DescribeChunksButOrphans(l.Ctx, listed); !errors.Is(err, crypt.ErrWrongKey) {
+		if _, _, err := l.Reader().DescribeChunksButOrphans(l.Ctx, listed); !errors.Is(err, crypt.ErrWrongKey) {
 			t.Errorf("with only the %s key: %v", given, err)
 		}
 	}
@@ -355,7 +355,6 @@ func TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff(t *testing.T) {
 }
 
 func TestARecoveryAsksForTheKeyOfABranchThoughACopyHasGivenItANewTime(t *testing.T) {
-	known.Bug(t, "homes-4", "got <nil>")
 	recoverWithoutTheKeyOfABranch(t, true)
 }
 

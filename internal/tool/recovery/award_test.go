@@ -63,7 +63,7 @@ func TestARecoveryCountsTheOpeningEntryOfAnHeirThatNoHeadNames(t *testing.T) {
 	later := logOf(1, 1, 1, 3)
 	p := planFor(t, 1, placed{"saved", logOf(1, 2, 2)}, placed{"saved", later})
 	p.head.MakeAward()
-	if err := p.findHistory(t.Context()); err != nil || p.kept.Last() != end(later) {
+	if err := p.findHistory(t.Context(), Options{}); err != nil || p.kept.Last() != end(later) {
 		t.Errorf("it keeps %v, not %v: %v", p.kept.Last(), end(later), err)
 	}
 }

@@ -53,7 +53,7 @@ func planFor(t *testing.T, epoch entry.Epoch, logs ...placed) *Plan {
 		_, putErr := a.PutChunk(ctx, 7, end(l.log).Epoch, entry.Origin, records)
 		err = errors.Join(err, putErr)
 	}
-	if err := errors.Join(err, p.roll.read(ctx, a, 7), p.findHistory(ctx)); err != nil {
+	if err := errors.Join(err, p.roll.read(ctx, a, 7), p.findHistory(ctx, Options{})); err != nil {
 		t.Fatal(err)
 	}
 	return p

@@ -91,7 +91,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	if err := p.roll.await(ctx, a, cluster); err != nil {
 		return nil, err
 	}
-	if err := p.findHistory(ctx); err != nil {
+	if err := p.findHistory(ctx, o); err != nil {
 		return nil, err
 	}
 	p.roll.kept = p.kept.Last()
@@ -114,7 +114,7 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 }
 
 // findHistory goes on from the head if that is sound, and otherwise follows the checksum chain through the objects.
-func (p *Plan) findHistory(ctx context.Context) error {
+func (p *Plan) findHistory(ctx context.Context, o Options) error {
 	if p.loss == nil {
 		m, err := rebuild.WithBacklog(ctx, p.archive, &p.head.Head, p.roll.logs)
 		if err != nil {
@@ -133,7 +133,7 @@ func (p *Plan) findHistory(ctx context.Context) error {
 		return err
 	}
 	s, err := rebuild.FindSurvivors(ctx, p.archive, p.cluster, p.head)
-	if err != nil {
+	if accepted := o.AcceptLoss && errors.Is(err, rebuild.ErrUnread); err != nil && !accepted {
 		return fmt.Errorf("%w, and %w%s", p.loss, err, p.adviceAfter(err))
 	}
 	p.survivors, p.kept = *s, rebuild.Tail{After: s.Manifest.Tip, Entries: s.Tail, From: s.TailFrom}
@@ -145,6 +145,10 @@ func (p *Plan) findHistory(ctx context.Context) error {
 func (p *Plan) adviceAfter(err error) (advice string) {
 	if errors.As(err, new(*archive.DamageError)) {
 		advice = "\nPut a sound copy of that object back, or else move it out of the prefix, and run this again."
+	}
+	if errors.Is(err, rebuild.ErrUnread) {
+		advice = "\nAdd that key at the end of --encryption-key-file, and run this again. " +
+			"If it is gone, give --accept-loss: the chunk holds no confirmed write that others lack, unless an older head has been put back."
 	}
 	if len(p.roll.records) == 0 || slices.ContainsFunc(p.roll.records, func(n head.Node) bool { return !n.Left }) {
 		advice += "\nNodes that are running may have the only copy of the data. Do not stop them before `etcdctl snapshot save` has worked: see docs/operate/recovery.md"

@@ -66,6 +66,10 @@ func (p *Plan) describeLosses(s *strings.Builder) {
 		fmt.Fprintf(s, "%v, on a branch that a later leader replaced, which is DROPPED. "+
 			"It holds no confirmed write, unless objects from a copy of the bucket have been put here.\n", t)
 	}
+	for _, o := range p.survivors.Unread {
+		fmt.Fprintf(s, "%s needs the key whose id is %v, and is DROPPED unread. "+
+			"It holds no confirmed write that others lack, unless an older head has been put back.\n", o.Object, o.Key)
+	}
 	if p.hasGap() {
 		fmt.Fprintf(s, "%v, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", p.survivors.Lost)
 	}

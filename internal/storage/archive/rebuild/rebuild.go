@@ -36,6 +36,9 @@ const (
 	countersPerEpoch = 1 << 32
 )
 
+// ErrUnread says that a chunk which would be dropped could not be decrypted, so nothing shows that it holds no confirmed write.
+var ErrUnread = errors.New("a chunk that may hold confirmed writes cannot be read, so nothing was changed")
+
 // Survivors are the best history that a bucket holds without its newest head.
 type Survivors struct {
 	Cluster uint64
@@ -54,6 +57,8 @@ type Survivors struct {
 	Stranded bool
 	// Superseded is the furthest trace of a branch that a later epoch on this one replaced.
 	Superseded Trace
+	// Unread are the orphans whose keys are not known to have been retired.
+	Unread []archive.Orphan
 
 	over    head.Version // what the new head replaces
 	epoch   entry.Epoch  // the highest of which there is a trace
@@ -67,6 +72,7 @@ type Survivors struct {
 
 // FindSurvivors works out what [Head] would keep of a cluster, and loads it to be sure
 // that it is sound. It writes nothing. over is the head that is there, if any.
+// With ErrUnread the survivors are whole, for a caller that accepts that loss.
 func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over head.Version) (*Survivors, error) {
 	e, err := a.GatherEvidence(ctx, cluster)
 	if err != nil {
@@ -93,9 +99,31 @@ func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over
 	other := b
 	err = b.keepBest(ctx, e, objects)
 	if errors.Is(err, ErrBranched) && other.keepInsteadOf(ctx, &b, e, objects) {
-		return &other.Survivors, nil
+		b, err = other, nil
+	}
+	if err == nil {
+		err = b.checkOrphans()
 	}
 	return &b.Survivors, err
+}
+
+// checkOrphans spares those whose key has been retired. Every chunk that was there by then has been rewritten, so they landed later.
+func (r *Survivors) checkOrphans() error {
+	r.Unread = slices.DeleteFunc(r.Unread, func(o archive.Orphan) bool { return r.retiredBy(o.Key) != "" })
+	if len(r.Unread) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %w: %s needs the key whose id is %v", ErrUnread, crypt.ErrWrongKey, r.Unread[0].Object, r.Unread[0].Key)
+}
+
+// retiredBy returns a node whose log is up to date and says that the cluster has given up that key, if there is one.
+func (r *Survivors) retiredBy(key crypt.ID) string {
+	for _, l := range r.Logs {
+		if l.Last.Compare(r.Manifest.Tip) >= 0 && slices.Contains(l.Retired, key) {
+			return l.Node
+		}
+	}
+	return ""
 }
 
 // dropUnusedJumps spares the jump with which a cluster was founded, before any node ran.
@@ -198,11 +226,9 @@ func Head(ctx context.Context, a *archive.Archive, r *Survivors, defaults head.H
 // checkNotRetired fails if a node whose log is up to date would refuse a head under that key.
 // It chooses no other, since whoever can write to the bucket could then choose.
 func (r *Survivors) checkNotRetired(key crypt.ID) error {
-	for _, l := range r.Logs {
-		if l.Last.Compare(r.Manifest.Tip) >= 0 && slices.Contains(l.Retired, key) {
-			return fmt.Errorf("%w: by the order of --encryption-key-file the cluster would go on under the key whose id is %v, which node %s has retired, so nothing was changed. "+
-				"Give the nodes' own file, which has the present key first", crypt.ErrWrongKey, key, l.Node)
-		}
+	if node := r.retiredBy(key); node != "" {
+		return fmt.Errorf("%w: by the order of --encryption-key-file the cluster would go on under the key whose id is %v, which node %s has retired, so nothing was changed. "+
+			"Give the nodes' own file, which has the present key first", crypt.ErrWrongKey, key, node)
 	}
 	return nil
 }
@@ -261,10 +287,11 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []archive.DataObject
 		}
 	}
 	b.Options().Logger.Info("reading the chunks' footers", "objects", len(listed))
-	chunks, err := b.DescribeChunksButOrphans(ctx, listed)
+	chunks, orphans, err := b.DescribeChunksButOrphans(ctx, listed)
 	if err != nil {
 		return err
 	}
+	b.Unread = orphans
 	named := slices.Clone(b.over.Chunks)
 	for _, l := range b.Logs {
 		named = append(named, l.Chunks...)
