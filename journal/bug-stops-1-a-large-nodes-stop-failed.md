@@ -9,6 +9,6 @@
 **Fix.** Any deadline after the listing means "partly read". The systemd unit allows ten minutes for the rest.
 
 **Cost.** Such a stop took 9.5 s on loopback and 34 s at 50 MB a second, where it had taken 3 s. Key leases stood still for about 6 s longer. A pod is still killed at 40 s, after it has left.
-If the bucket falls silent during that download, the node gives up only after about two minutes (stops-2). That is open, and has no test.
+A bucket that fell silent during that download held the node up: see [stops-2](bug-stops-2-a-silent-bucket-held-up-a-stop.md).
 
 **Test.** `TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame` in internal/storage/archive.

@@ -139,7 +139,7 @@ func (p *deps) readWholeBucket(ctx context.Context) error {
 	p.logger.Warn("not stopping yet, since this node may have the last copy of some data; reading the bucket to be sure of it")
 	for {
 		// An object is gone only if a leader has put a newer snapshot in its place.
-		if err := p.archive.CheckNow(ctx, math.MaxInt64); !errors.Is(err, archive.ErrGone) {
+		if err := p.archive.CheckNow(archive.WithFewStalls(ctx), math.MaxInt64); !errors.Is(err, archive.ErrGone) {
 			return err
 		}
 	}

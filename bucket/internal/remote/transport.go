@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -35,8 +34,6 @@ const (
 	guardPoll      = 10 * time.Millisecond
 )
 
-var errStalled = errors.New("the connection stalled")
-
 // Client returns the client for a store's requests, which it sends through pool. If that is nil it makes one.
 // Its idle connections are closed when life ends.
 // It follows no redirect: a signature holds for one host, and a get that followed would hide that puts cannot.
@@ -67,7 +64,7 @@ type transport struct {
 
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, abandon := context.WithCancelCause(request.Context())
-	watchdog := time.AfterFunc(t.stallTimeout, func() { abandon(errStalled) })
+	watchdog := time.AfterFunc(t.stallTimeout, func() { abandon(bucket.ErrStalled) })
 	wrote := func(bytes int64) {
 		watchdog.Reset(t.stallTimeout + t.stallTimeout*time.Duration(min(bytes/bufferedBytes, bufferedTimeoutsMax)))
 	}

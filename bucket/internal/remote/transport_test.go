@@ -75,7 +75,7 @@ func TestAStalledRequestEnds(t *testing.T) {
 			_, err = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
-		if !errors.Is(err, errStalled) {
+		if !errors.Is(err, bucket.ErrStalled) {
 			t.Errorf("%s: got %v", path, err)
 		}
 	}

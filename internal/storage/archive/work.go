@@ -18,6 +18,8 @@ const (
 	backoffMax   = firstBackoff << (attemptsMax - 2)
 	// A restore waits about five minutes, and then starts over from a newer head.
 	restoreAttemptsMax = 15 * attemptsMax
+	// One stall may be a connection's fault. A second is taken for the bucket's, under WithFewStalls.
+	stallsMax = 2
 
 	progressInterval = 2 * time.Second
 )
@@ -41,10 +43,15 @@ func transient(err error) bool {
 // Retry calls attempt until it succeeds, fails for good or has had its chances.
 // Under a context from withRestoreRetries it has many more. It gives up early if ctx carries a guard that has closed.
 func (a *Archive) Retry(ctx context.Context, attempt func() error) error {
-	for n := 1; ; n++ {
+	for n, stalls := 1, 0; ; n++ {
 		err := attempt()
 		if err == nil || !transient(err) || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil || ctx.Value(noRetriesKey{}) != nil {
 			return err
+		}
+		if errors.Is(err, bucket.ErrStalled) && ctx.Value(fewStallsKey{}) != nil {
+			if stalls++; stalls == stallsMax {
+				return err
+			}
 		}
 		if n%attemptsMax == 0 {
 			if ctx.Value(restoreRetriesKey{}) == nil || n == restoreAttemptsMax {
@@ -64,6 +71,13 @@ type restoreRetriesKey struct{}
 // downloaded would be lost, and on a slow link that may have taken many minutes.
 func WithRestoreRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, restoreRetriesKey{}, true)
+}
+
+type fewStallsKey struct{}
+
+// WithFewStalls is for a caller that cannot wait the minutes that all its attempts would take at a silent bucket.
+func WithFewStalls(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fewStallsKey{}, true)
 }
 
 type noRetriesKey struct{}
