@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -164,6 +165,9 @@ func (q lockQueue) withdraw(ctx context.Context, p waiter, put int64, failure er
 	defer cancel()
 	if _, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)}); err != nil {
 		return frontend.ErrUnknown // the key may stay for as long as its lease, so the call was not simply refused
+	}
+	if reason, ok := strings.CutPrefix(status.Convert(failure).Message(), notPermitted); ok {
+		return requestid.Withdrawn(reason)
 	}
 	return failure
 }
