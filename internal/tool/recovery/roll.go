@@ -65,6 +65,12 @@ func (r *roll) await(ctx context.Context, a *archive.Archive, cluster uint64) er
 		for _, name := range r.unheard() {
 			awaited = append(awaited, r.record(name))
 		}
+		for _, n := range r.records {
+			// Its log may turn out to lag the objects, and then counts only once its record vouches for it.
+			if !r.sound && n.Halted && !n.Left && n.Saved == (entry.Position{}) {
+				awaited = append(awaited, n)
+			}
+		}
 		if len(awaited) == 0 {
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -160,5 +161,22 @@ func TestGivingUpANodeThatMayBeAGuestIsNoConsentToAGap(t *testing.T) {
 		if _, err := r.survey(Options{GiveUp: []string{"stopped"}}); !errors.Is(err, ErrLoss) {
 			r.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestARebuildWaitsForTheRecordOfANodeThatLaggedAndHasJustSavedItsLog(t *testing.T) {
+	var record head.Node
+	eachRuin(t, map[string]func(*ruin){"its log has landed": func(r *ruin) {
+		r.write(true)
+		r.record("lagging", head.Node{Halted: true})
+		r.saveLog("lagging")
+		record = head.Node{Member: head.Member{Name: "lagging"}, Seen: r.mark, Halted: true, Saved: r.mark.Tip}
+		r.write(true)
+		r.haltBoth()
+	}}, func(r *ruin) {
+		put := make(chan error)
+		time.AfterFunc(quietTimeout/2, func() { put <- r.archive.PutNode(r.Context(), record) })
+		_, err := r.survey(Options{})
+		r.must(errors.Join(err, <-put))
 	})
 }
