@@ -187,6 +187,13 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 	if corrected {
 		a.opts.Logger.Warn("a leader's clock was wrong around that time, so the entries' times were worked out from those before and after")
 	}
+	// If the clock before such a step was the right one, every stamp since is too early, however well they agree.
+	for i := 1; i < len(chunks) && chunks[i].After.Index < last; i++ {
+		if before := chunks[i-1]; chunks[i].Wall+slack < before.Wall && before.Wall <= bounds.future {
+			a.opts.Logger.Warn("the leaders' clocks went back before that time; if the later clock was behind, the result has writes from after that time",
+				"revision", before.Last.Revision, "by", time.Duration(before.Wall-chunks[i].Wall)*time.Millisecond)
+		}
+	}
 	return last, nil
 }
 
