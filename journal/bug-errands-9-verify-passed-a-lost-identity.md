@@ -18,3 +18,6 @@ A whole copy, a closed original and a cluster that never had an identity pass.
 An anchor that was rewritten in place looks like that of a whole copy, under the same name in another store.
 
 **Test.** `TestVerifyNamesADamagedLedgerAndALostIdentity` in cmd/cairn failed in all of its eight cases before.
+
+**The deleted ledger is open.** `TestVerifyNamesALedgerThatWasDeleted` is marked. No fix was built. To fail without a ledger would fail every sound cluster that was never restored, and a restore may write no other object in its source.
+What is left is to give each cluster a ledger at birth, and to say so in the head, which changes the format.

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestVerifyNamesADamagedLedgerAndALostIdentity(t *testing.T) {
@@ -32,4 +34,17 @@ func TestVerifyNamesADamagedLedgerAndALostIdentity(t *testing.T) {
 		}
 		e.succeed(source, "verify")
 	}
+}
+
+func TestVerifyNamesALedgerThatWasDeleted(t *testing.T) {
+	known.Bug(t, "errands-9", "verify returned <nil>")
+	e := &estate{T: t, dir: t.TempDir(), keys: map[string]string{}, states: map[int64]map[string]string{}}
+	e.succeed("home", "init")
+	e.live("home", "a")
+	e.succeed("home", "restore", "--to", e.url("drill"))
+	e.without("home/revisions", nil, func() {
+		if said, err := e.cairn("home", "verify"); err == nil || !strings.Contains(said, "revisions") {
+			t.Errorf("verify returned %v and said: %s", err, said)
+		}
+	})
 }
