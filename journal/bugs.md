@@ -497,8 +497,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [audit-3](bug-audit-3-voters-without-their-volumes.md) Voters whose volumes had been moved answered reads with the past
 - [audit-4](bug-audit-4-an-heir-gave-up-its-reads.md) An heir gave up its reads after the outage lease
 - [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time (open)
-- [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) In a copy of the bucket, a branch can pass for an orphan (open)
-- [reuse-1](bug-reuse-1-a-reused-id-reads-a-compacted-value.md) A request id that is used again can read a compacted value (open)
+- [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) In a copy of the bucket, a branch could pass for an orphan
+- [reuse-1](bug-reuse-1-a-reused-id-reads-a-compacted-value.md) A request id that was used again could read a compacted value
 - [ci](bug-ci-etcd-replayed-without-fragments.md) etcd replayed a large revision without fragments
 - [errands-9](bug-errands-9-verify-passed-a-lost-identity.md) `cairn verify` passed a damaged ledger and a lost identity
 - [A story's successor restored two chunks at a time](bug-sim-a-restore-of-two-chunks-at-a-time.md) 
@@ -508,5 +508,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [touch-1](bug-touch-1-a-moved-directory-still-vouched.md) A voter whose data directory had been moved still vouched for reads
 - [touch-2](bug-touch-2-failed-disks-kept-the-line-open.md) With the line of succession open, failed disks stopped reads though the bucket was well
 - [touch-3](bug-touch-3-disks-that-stop-reads-in-an-outage.md) In an outage, slow or failed disks stop reads and renewals
-- [mended-1](bug-mended-1-a-winner-whose-reads-hang.md) A winner whose reads of chunks hang keeps the lease (open)
+- [mended-1](bug-mended-1-a-winner-whose-reads-hang.md) A winner whose reads of chunks hung kept the lease
+- [touch-5](bug-touch-5-a-full-disk-still-vouched.md) A voter whose full volume had been taken away could still vouch for reads
+- [roll-1](bug-roll-1-recover-asked-to-give-up-sound-nodes.md) `cairn recover` asked to give up nodes that had just saved their logs
+- [stamps-1](bug-stamps-1-a-clock-that-was-behind-was-believed.md) `--time` believes a clock that was behind (open)
+- [visits-1](bug-visits-1-an-observer-skipped-to-the-present.md) An observer skipped winners that no compaction had taken
 - [ci](bug-ci-a-poll-killed-verify.md) A poll killed `cairn verify` before it could end

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
@@ -112,14 +114,14 @@ func (s electionService) electedAt(ctx context.Context, q lockQueue, revision in
 	if err != nil || revision <= 0 || revision >= present.Header.Revision {
 		return present, err
 	}
-	revision = max(revision, s.history.Current().Compacted())
+	revision = max(revision, s.history.Oldest())
 	past, err := s.readRange(ctx, &pb.RangeRequest{
 		Key: q.keys.Start, RangeEnd: q.keys.End, Revision: revision, Serializable: true,
 		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
 	}, false, s.history.Load)
 	switch {
-	case s.compactedDuringRead(revision, err):
-		return s.elected(ctx, q)
+	case s.compactedDuringRead(revision, err) && s.history.Oldest() > revision:
+		return s.electedAt(ctx, q, revision)
 	case err != nil:
 		return nil, err
 	}
@@ -157,17 +159,18 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 			return err
 		}
 		winner, told := elected.Kv.GetKey(), elected.Header.Revision
-		var progress func(int64) error
-		if extension.ObservesNobody(ctx) {
-			progress = func(revision int64) error {
-				if revision <= told {
-					return nil
-				}
-				told = revision
+		notice := func(r *watch.Response) error {
+			switch {
+			case r.Damage != nil:
+				return status.Error(codes.DataLoss, watch.DamageReason(r.Damage))
+			case r.Canceled:
+				heard = r.CompactRevision
+			case r.Revision > told && extension.ObservesNobody(ctx):
+				told = r.Revision
 				return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(told)})
 			}
+			return nil
 		}
-		heard = 0 // for a watch that compaction overtakes
 		err = q.watchEvents(ctx, []watch.Request{{Range: q.keys, Start: elected.Header.Revision + 1}}, func(e *mvccpb.Event) error {
 			switch {
 			case winner != nil && !bytes.Equal(e.Kv.Key, winner):
@@ -178,7 +181,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 			}
 			winner, told = e.Kv.Key, e.Kv.ModRevision
 			return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(told), Kv: e.Kv})
-		}, progress)
+		}, notice)
 		if err != nil {
 			return err
 		}

@@ -303,9 +303,9 @@ func (q lockQueue) best(ctx context.Context, state *store.State, beats func(kv, 
 
 var errLookAgain = errors.New("the queue must be read again")
 
-// watchEvents hands each event of some watches to f. It returns nil once f says errLookAgain,
-// or compaction overtakes one of them. progress, unless it is nil, now and then gets a revision through which f has had them all.
-func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error, progress func(int64) error) error {
+// watchEvents hands each event of some watches to f. It returns nil once f says errLookAgain, or compaction or damage
+// ends one of them. notice, unless it is nil, gets that cancellation, and now and then a revision through which f has had them all.
+func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error, notice func(*watch.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
@@ -326,7 +326,7 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 		for wait.Sleep(ctx, quietInterval) == nil {
 			if err := q.checkPermitted(ctx); err != nil {
 				cancel(err)
-			} else if progress != nil {
+			} else if notice != nil {
 				_ = stream.RequestProgress(ctx) // fails only if ctx ends
 			}
 		}
@@ -338,14 +338,16 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 		switch {
 		case r.Reason != "":
 			return status.Error(codes.ResourceExhausted, r.Reason)
+		case r.Canceled && notice != nil:
+			return cmp.Or(notice(r), errLookAgain)
 		case r.Canceled:
 			return errLookAgain
 		}
 		if err := q.checkPermitted(ctx); err != nil {
 			return err
 		}
-		if r.ID == watch.NoID && progress != nil {
-			return progress(r.Revision)
+		if r.ID == watch.NoID && notice != nil {
+			return notice(r)
 		}
 		encoded, _, _ := stream.AppendEvents(ctx, nil, r.Events) // all of them, as they have no previous values
 		for _, event := range encoded {
