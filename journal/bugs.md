@@ -485,7 +485,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [fringe-2](bug-fringe-2-a-sign-in-outlasted-etcdctl.md) With users, etcdctl could not read at a node that had restarted while writes were stopped
 - [fringe-3](bug-fringe-3-two-read-only-nodes-and-one-password.md) etcd's Go client cannot use two read-only nodes with a password (open)
 - [fringe-4](bug-fringe-4-package-client-lost-a-first-watch.md) Package `client` lost a stream's first watches when its password was set
-- [fringe-5](bug-fringe-5-two-small-ones-in-settings.md) Two small bugs in settings (one is open)
+- [fringe-5](bug-fringe-5-two-small-ones-in-settings.md) Two small bugs in settings
 - [fringe-6](bug-fringe-6-the-host-changed-directory.md) An embedded node with a relative `DataDir` ended when its host changed directory
 - [fringe-7](bug-fringe-7-a-bad-list-held-up-a-removal.md) A bad list of revocations held up the removal of a CA
 - [fringe-8](bug-fringe-8-a-quiet-election-kept-its-callers.md) An idle `Observe`, or a waiting `Lock`, outlived its user's access
@@ -514,3 +514,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [stamps-1](bug-stamps-1-a-clock-that-was-behind-was-believed.md) `--time` believes a clock that was behind (open)
 - [visits-1](bug-visits-1-an-observer-skipped-to-the-present.md) An observer skipped winners that no compaction had taken
 - [ci](bug-ci-a-poll-killed-verify.md) A poll killed `cairn verify` before it could end
+- [stops-2](bug-stops-2-a-silent-bucket-held-up-a-stop.md) A bucket that fell silent held up a node's exit for two minutes
+- [untested-1](bug-untested-1-a-waiter-was-not-told-why.md) Through a proxy, a waiter that lost its right was told `request timed out`
