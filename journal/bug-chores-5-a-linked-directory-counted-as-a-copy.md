@@ -15,3 +15,5 @@ Nodes, `cairn adopt` and `cairn recover` still compare the text, so no link can 
 **The opposite mistake** was known from reading, and shown by a unit test. A read-only node took a copy of a closed original for that original, if it had the same name in another store. It now also goes by the endpoint and the anchor's time.
 
 **Tests.** `TestADirectoryIsItselfThroughALink` and `TestACopyOfAClosedOriginalCanBeReadThoughItHasTheSameName` in internal/storage/archive/identity.
+
+`TestAContainersVolumeCanBeReadFromItsHost` shows what is left, and is marked.

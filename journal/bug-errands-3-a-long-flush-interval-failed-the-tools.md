@@ -11,3 +11,5 @@
 **Left.** No head tells the interval, so with one of over ten minutes the commands still fail, unless a flush falls into their wait.
 
 **Test.** `TestALeaderThatRenewsItsHeadHasLongerThanALeaseToFlush` in internal/storage/archive.
+
+`TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour` shows what is left, and is marked.

@@ -15,3 +15,5 @@
 **Left.** A sign-in in such a node's first two seconds still waits, and so does one after a commit of a second or more: see [F117](bug-F117-a-token-that-others-refuse.md).
 
 **Test.** `TestASignInWaitsForNoWriteAtANodeThatCannotWrite` in internal/server/etcdapi failed before.
+
+**Still open.** `TestASignInWaitsForNoWriteThoughTheLastCommitWasSlow` is marked, and takes `-known`. No test has the first two seconds. No further fix was tried: a shorter wait gives out tokens that read-only nodes refuse while commits are only slow.

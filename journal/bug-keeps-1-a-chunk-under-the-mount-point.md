@@ -17,3 +17,5 @@ But a node whose whole directory was deleted could then not save its log, and `c
 **Cost.** Two calls of `stat` for each such put.
 
 **Tests.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file, and `TestADirectoryWithoutAHeadTakesASavedLogButNoLeadersChunk` in internal/storage/archive.
+
+`TestNoPutIsConfirmedInAnOldCopyUnderTheMountPoint` in bucket/file shows what is left, and is marked.

@@ -18,3 +18,5 @@ A late snapshot or index still needs its key, since nothing else may have what i
 It now does without the key only of a chunk that was put no earlier than those which take its place. Otherwise it asks for it. [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) has since replaced that rule.
 
 **Tests.** `TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff`, `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` was marked, and `TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces` guards the other side.
+
+`TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate` shows the late snapshot, and is marked.

@@ -12,3 +12,7 @@
 A bucket that fell silent during that download held the node up: see [stops-2](bug-stops-2-a-silent-bucket-held-up-a-stop.md).
 
 **Test.** `TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame` in internal/storage/archive.
+
+**Still open: no key lease expires while a stopping leader checks the bucket.** `TestAnAbandonedKeyLeaseEndsWhileAStoppingLeaderChecksTheBucket` in test/faults is marked, and takes `-known`. Three fixes were weighed, and none was built.
+To run the clock once a peer says that it stays would bring back [ledger-3](bug-ledger-3-leases-aged-during-a-clean-stop.md) if that peer stopped next. So could a check before the port closes, since a balancer sends nothing to a pod that stops.
+To hand over before the check is left to try. It changes the order of every such stop, and moves the repair to a node that may lack the value.

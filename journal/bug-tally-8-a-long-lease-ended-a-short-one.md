@@ -19,3 +19,5 @@
 The simulation's stories took any long enough promise for a confirmation, and so missed the planted mistake "inherited key leases go idle at once". They now count no pending answer.
 
 **Test.** `TestALongLeaseEndsNoShortOneOfItsStreamWhileNothingCommits` in internal/server/etcdapi failed before. The model in test/model has the pending answer's promise, and the simulation a planted mistake.
+
+**Still open.** `TestALeaseThatIsRenewedLateEndsNoOtherOfItsStreamWhileNothingCommits`, beside that one, is marked. Such a lease has no true answer until something commits, and the answers must keep their order. No further fix was tried.

@@ -516,3 +516,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ci](bug-ci-a-poll-killed-verify.md) A poll killed `cairn verify` before it could end
 - [stops-2](bug-stops-2-a-silent-bucket-held-up-a-stop.md) A bucket that fell silent held up a node's exit for two minutes
 - [untested-1](bug-untested-1-a-waiter-was-not-told-why.md) Through a proxy, a waiter that lost its right was told `request timed out`
+- [untested-2](bug-untested-2-a-hung-disk-holds-up-the-exit.md) A node whose disk hangs leaves the cluster, but does not exit (open)
+- [untested-3](bug-untested-3-a-read-of-a-certificate-that-never-ends.md) A read of a certificate that never ends blocks all later reloads (open)
+- [untested-4](bug-untested-4-a-full-store-refuses-a-smaller-value.md) A store that is full by memory can refuse a smaller value (open)

@@ -51,3 +51,18 @@ func TestAHandshakeDoesNotWaitForTheFileOfItsCAs(t *testing.T) {
 		t.Error("a handshake would have waited for the file")
 	}
 }
+
+// So it is if a new volume is mounted over one that has gone for good.
+func TestANewCertificateIsUsedThoughAReadOfTheOldOneNeverEnds(t *testing.T) {
+	known.SlowBug(t, "untested-3", "still has the old certificate")
+	ca := certstest.NewCA(t)
+	own, renewed := ca.Issue("node"), ca.Issue("renewed")
+	pair := must(certs.FollowPair("the pair", own.CertFile, own.KeyFile, quiet))
+	defer hang(own.KeyFile, nil)()
+	before := pair.Latest()
+	must(0, os.Rename(renewed.CertFile, own.CertFile))
+	must(0, os.Rename(renewed.KeyFile, own.KeyFile))
+	if pair.Latest() == before {
+		t.Error("the next handshake still has the old certificate")
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func (l *leader) within(q Quota, p Proposal) Refusal {
@@ -169,5 +171,21 @@ func TestTheQuotaCountsTheMemoryThatLongKeysOnLeasesTake(t *testing.T) {
 	state := l.State
 	if taken := heap() - before; taken > state.MemoryBytes()*11/10 {
 		t.Errorf("the keys take %d bytes, and count as %d", taken, state.MemoryBytes())
+	}
+}
+
+func TestAStoreThatIsFullByMemoryLetsEveryValueBecomeSmaller(t *testing.T) {
+	known.Bug(t, "untested-4", "making value .* smaller")
+	l, q, keys := newLeader(), Quota{MemoryBytes: 100_000}, 0
+	set := func(key, bytes int) Refusal {
+		return l.within(q, Proposal{Command: put(fmt.Sprint(key), strings.Repeat("v", bytes))})
+	}
+	for set(keys, 1000) == Accepted {
+		keys++
+	}
+	for key := range keys {
+		if got := set(key, 256); got != Accepted {
+			t.Fatalf("making value %d of %d smaller: %v", key, keys, got)
+		}
 	}
 }

@@ -158,3 +158,15 @@ func TestASignInAtANodeThatStopsIsToldToTryAgain(t *testing.T) {
 	_, err := pb.NewAuthClient(conn).Authenticate(metadata.AppendToOutgoingContext(t.Context(), "held", ""), aliceSignsIn)
 	wantAnotherTry(t, err)
 }
+
+func TestASignInWaitsForNoWriteThoughTheLastCommitWasSlow(t *testing.T) {
+	known.SlowBug(t, "fringe-2", "waited for as long as a write may take")
+	const writeTimeout = 20 * time.Second
+	began := time.Now()
+	if there, _ := signInWhileHeldUp(t, 1<<62, time.Second, writeTimeout); there != nil {
+		t.Fatal(there)
+	}
+	if time.Since(began) >= writeTimeout {
+		t.Error("the sign-in waited for as long as a write may take")
+	}
+}

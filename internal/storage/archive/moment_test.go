@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func atHome(context.Context, *head.Head) error { return nil }
@@ -196,5 +197,19 @@ func TestATimeAfterTheStampsWentBackIsNotRestoredWronglyInSilence(t *testing.T) 
 				t.Errorf("%v behind a leader of %d s, it restored revision %d for %d, and said %q", behind, firstLeads, state.Revision(), want, &said)
 			}
 		}
+	}
+}
+
+func TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour(t *testing.T) {
+	known.Bug(t, "errands-3", "has not flushed them")
+	l := NewLeader(t, Small, Policy{})
+	l.Run(2, 3)
+	if err := awaitPresent(l, func(second int) {
+		if second == 15*60 {
+			l.Put("later", 10)
+			l.Flush()
+		}
+	}); err != nil {
+		t.Error(err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -380,4 +381,27 @@ func recoverWithoutTheKeyOfABranch(t *testing.T, copiedLast bool) {
 	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); !errors.Is(err, crypt.ErrWrongKey) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate(t *testing.T) {
+	known.Bug(t, "known-N22", "asks for the retired key")
+	l := newEncryptedLeader(t)
+	deposed := l.CopyBucket()
+	deposed.Run(10, 8)
+	late := objname.SnapshotObjects(deposed.Latest.Snapshots[len(deposed.Latest.Snapshots)-1])
+	l.TakeOver()
+	nameKeys(l, "new", "old")
+	l.Run(20, 8)
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	nameKeys(l, "new")
+	for _, name := range late {
+		l.Replace(name, deposed.Contents(name))
+	}
+	l.Replace(objname.Head, nil)
+	l.Opts.Keys = crypttest.Ring(t, "new")
+	_, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{})
+	if errors.Is(err, crypt.ErrWrongKey) {
+		t.Fatal("the recovery asks for the retired key:", err)
+	}
+	Must(0, err)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const (
@@ -273,5 +274,15 @@ func TestTurningALinkMakesNoOtherPathTheHome(t *testing.T) {
 	Must(0, errors.Join(os.Remove(link), os.Symlink(copied, link)))
 	if _, err := Read(t.Context(), openAt(store, "file://"+copied), homeCluster); !errors.Is(err, ErrCopy) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The one store is the volume. The path at which the container has it does not exist on the host.
+func TestAContainersVolumeCanBeReadFromItsHost(t *testing.T) {
+	known.Bug(t, "chores-5", "the host is refused")
+	volume, onHost := memory.New(time.Now), t.TempDir()
+	Must(Ensure(t.Context(), openAt(volume, "file://"+t.TempDir()+"/in-the-container"), homeCluster))
+	if err := Vouch(t.Context(), openAt(volume, "file://"+onHost), homeCluster); err != nil {
+		t.Error("the host is refused:", err)
 	}
 }
