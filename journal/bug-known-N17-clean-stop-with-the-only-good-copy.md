@@ -27,6 +27,30 @@ The node then restored, led, and took a snapshot. Each case killed three real no
 
 The files took about 1% of the chunks' size with values of 8 KB, and all of it with values of 40 bytes.
 The second attempt thus works if the leader's disk survives, but it is not fit to keep. Every upload waits for a sync of the leader's disk, so a disk that hangs would stop the flushes.
-And nothing deletes the files, when the log needs the room or a key is retired. To finish it is left to try. To cover a lost disk too, a follower would have to hold its log until it had those files.
+And nothing deletes the files, when the log needs the room or a key is retired. To cover a lost disk too, a follower would have to hold its log until it had those files.
+
+**Tried again: nothing waits for the files.** The code is on the branch `attempt`, in about 450 lines, and was not merged.
+The leader queues what a restore reads of each object before it puts that, and one goroutine writes the queue to `fallback/`, without a sync. A new leader downloads what it lacks, and followers download nothing.
+The files are the bucket's own sections, so they are encrypted and bound to their names. They take at most an eighth of the disk, and go with the next snapshot, with a change of key, or before the backlog needs the room.
+Only a restore that has no other way reads one, after it has reported the damage.
+
+| three real nodes are killed, and every object is deleted | |
+|---|---|
+| just after a flush: the marked test, unchanged | passed three times |
+| after a small write; under load, with large values or small; the leader is killed first | each passed twice |
+| with encryption; with rot in place of the deletion, which `cairn verify` still named | each passed twice |
+| the leader's disk is lost too | failed, in its one run |
+
+All but the first row wait with the kill until the leader's disk has the files, so they claim less than those of the earlier table. One run did have to wait, through 24 looks for the cluster's first index. Why was not found out.
+The stories of damage in test/faults passed. So did test/recovery, before one last change.
+
+It was not kept, for these reasons.
+
+- It is not shown that no commit waits for it. Its files do not go through package `writeback`, so the kernel may write them all at once, ahead of the log's sync. With small values they are as large as the chunks. No latency was measured.
+- A restore that has no other way waits up to 3 s for a disk that hangs, and that may be a winner's.
+- Giving way to the backlog, the deletion of what an old key sealed, and foreign files were checked only by tests of the package. No test has a stale file after a recovery or a rollback.
+
+Even when finished it would only narrow the bug. If no upload waits for the disk, a head can name an object whose file is not there yet.
+Also left would be a leader's lost disk, a new leader that is still downloading, a power cut, a change of key, a disk with little room, and a single node whose bucket is on its own disk.
 
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.
