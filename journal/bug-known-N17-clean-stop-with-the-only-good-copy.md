@@ -29,7 +29,7 @@ The files took about 1% of the chunks' size with values of 8 KB, and all of it w
 The second attempt thus works if the leader's disk survives, but it is not fit to keep. Every upload waits for a sync of the leader's disk, so a disk that hangs would stop the flushes.
 And nothing deletes the files, when the log needs the room or a key is retired. To cover a lost disk too, a follower would have to hold its log until it had those files.
 
-**Tried again: nothing waits for the files.** The code is on the branch `attempt`, in about 450 lines, and was not merged.
+**Tried again: nothing waits for the files.** It took about 450 lines.
 The leader queues what a restore reads of each object before it puts that, and one goroutine writes the queue to `fallback/`, without a sync. A new leader downloads what it lacks, and followers download nothing.
 The files are the bucket's own sections, so they are encrypted and bound to their names. They take at most an eighth of the disk, and go with the next snapshot, with a change of key, or before the backlog needs the room.
 Only a restore that has no other way reads one, after it has reported the damage.
