@@ -10,6 +10,12 @@ import (
 // TestPutBackSeeds runs a twentieth as many seeds as TestSeeds, in each of which a head is put back.
 func TestPutBackSeeds(t *testing.T) { runSeeds(t, (seedsToRun()+19)/20, runPutBackSeed) }
 
+func TestAHaltedNodeWhoseLogLagsItsHeadMeetsALaterHead(t *testing.T) {
+	if _, err := runPutBackSeed(730001759, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func runPutBackSeed(seed uint64, trace io.Writer) (*world, error) {
 	w := drawWorld(seed+1<<60, trace, func(p *plan) {
 		p.nodeCount, p.config.Lease = max(p.nodeCount, 2), min(p.config.Lease, 4*second)

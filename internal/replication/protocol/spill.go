@@ -209,9 +209,12 @@ func (m *Machine) sendSpilled(p *peer, f *Fetch) {
 	})
 }
 
-// lastCommitted returns the last entry that is known to be committed, in a log that holds the flushed tip.
+// lastCommitted returns the last entry that is known to be committed. A log that lags the flushed tip lacks it.
 func (m *Machine) lastCommitted() entry.Position {
-	return m.log.position(max(m.settled, m.head.Tip.Index))
+	if m.head.Tip.Index > m.settled {
+		return m.head.Tip
+	}
+	return m.log.position(m.settled)
 }
 
 // catchUp is called while the leader's log starts after the end of this one. What lies between
