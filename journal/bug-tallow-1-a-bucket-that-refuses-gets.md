@@ -9,3 +9,5 @@ A total outage was survived. 13136ef0 passed its one run, which is too few to te
 The guess at what sets it off is a put of the head that is answered with an error. With real processes, losing the leader's replies for 2 s did not (0 of 3).
 
 **No fix was built.** It was found too late to test a change of the protocol. To try: count a follower as reaching the bucket only if it can also read the head.
+
+**Test.** `TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused` in test/sim. There one put that lands and times out is enough. Whether the real runs began so is not confirmed.

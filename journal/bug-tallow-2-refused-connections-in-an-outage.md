@@ -8,3 +8,5 @@ With the forwarder only paused, service went on. It breaks promises 34 and 130.
 **Cause.** A refused connection counts as the leader's death (`holderGone`), so `maySeal` skips the trial of the bucket. Both followers seal, and no bid can land.
 
 **No fix was built.** It was found too late to test a change of the protocol. To try: require the trial after a refused connection too. That would add a put to every failover after a kill.
+
+**Test.** `TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage` in test/sim.

@@ -8,3 +8,5 @@ Service went on without the pause, and with the same pause in a total outage. It
 **Cause.** The trial before a seal (`maySeal`) is only a put, but a winner needs listings before it serves (`listForWin`). The voters seal out a leader that could have gone on, and no winner can open its epoch.
 
 **No fix was built.** It was found too late to test a change of the protocol. To try: have the trial list and read too, beside its put.
+
+**Test.** `TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused` in test/sim.

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+func TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused(t *testing.T) {
+	known.Bug(t, "tallow-1", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			n.weather.refusesReads = true
+		}
+		w.holder().delayed = delayedPut{prefix: "head", by: w.bucketLatency}
+		w.runFor(requestTimeout + 2*w.config.Lease)
+		w.requireReads()
+		w.clearWeather()
+	})
+}
+
+func TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused(t *testing.T) {
+	known.Bug(t, "tallow-3", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			n.weather.refusesLists = true
+		}
+		w.runFor(2 * second)
+		resume := pause(w, w.holder())
+		w.runFor(second)
+		resume()
+		w.runFor(w.config.Lease)
+		w.requireReads()
+		w.clearWeather()
+	})
+}
+
+func TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage(t *testing.T) {
+	known.Bug(t, "tallow-2", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader, heal := w.holder(), bucketOutage(w, nil)
+		w.runFor(2 * second)
+		reconnect := w.isolate(leader)
+		resetStreams(w, leader)
+		for _, n := range w.others(leader) { // the simulated network refuses only for a dead process
+			n.process.do(leader.index, func() { n.process.replica.PeerDown(leader.name, true) })
+		}
+		w.runFor(second)
+		reconnect()
+		w.runFor(w.config.Lease)
+		w.requireReads()
+		heal()
+	})
+}
