@@ -520,3 +520,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [untested-3](bug-untested-3-a-read-of-a-certificate-that-never-ends.md) A read of a certificate that never ends blocks all later reloads (open)
 - [untested-4](bug-untested-4-a-full-store-refuses-a-smaller-value.md) A store that is full by memory can refuse a smaller value (open)
 - [rejoin-1](bug-rejoin-1-a-halted-node-that-lagged-panicked.md) A halted node whose log lagged its head panicked
+- [tallow-1](bug-tallow-1-a-bucket-that-refuses-gets.md) A leader steps down while the bucket refuses gets, and nobody serves (open)
+- [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader (open)
+- [tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md) While listings are refused, a short pause of the leader stops the cluster (open)

@@ -14,8 +14,8 @@ import (
 //   - The rights that its user had at the first copy. No snapshot has those, so states may differ in what they know, and no verdict may depend on it.
 //   - The digest in the first copy's receipt. Not every receipt has one, and it is short enough for a user to prepare two requests that share it.
 
-// erasMax bounds the policies that a state keeps. They share most of their memory.
-const erasMax = 256
+// erasMax bounds the policies that a state keeps. Each may have its own copy of a large role, which takes megabytes.
+const erasMax = 16
 
 // An era is the time for which a policy holds. It ends where the next begins.
 type era struct {

@@ -80,3 +80,16 @@ func TestOnlyAUserWhoHadTheRightIsShownACompactedRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestPastPoliciesHoldFewCopiesOfARole(t *testing.T) {
+	l := newLeader()
+	for i := range 300 {
+		c := auth.Change{Op: auth.AddRole, Role: fmt.Sprint(i)}
+		if v := l.propose(Proposal{Command: Command{Kind: KindAuth, Auth: &c}, Caller: auth.Node}); v.Err() != nil {
+			t.Fatal(v.Err())
+		}
+	}
+	if len(l.eras) > 20 {
+		t.Errorf("%d policies are kept, and each may have its own copy of a role", len(l.eras))
+	}
+}
