@@ -1,4 +1,4 @@
-# stamps-1: `--time` believed a clock that was behind, with no warning
+# stamps-1: `--time` believes a clock that was behind (open)
 
 **Found by** a reading of the code, and shown by a unit test only.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The longest series of stamps is believed. The warning came only if a stamp that was passed over lay on the wrong side of the time asked for.
 
-**Fix.** The command warns, as promised, of each step back in the stamps before the answer, with its revision and size. The state that it chooses is the same as before.
+**Not fixed.** The command now warns, as promised, of each step back in the stamps before the answer, with its revision and size. A warning is no fix: it still chooses the wrong state.
 
 **Why not the right state, or a refusal.** A first clock that was ahead leaves the same bucket. To refuse would end `--time` for a whole restore period after any clock was put right. `cairn undo --yes` goes on after the warning.
 
 **Cost.** A needless warning where the later clock was right.
 
-**Test.** `TestATimeAfterTheStampsWentBackIsNotRestoredWronglyInSilence` in internal/storage/archive.
+**Tests.** In internal/storage/archive, `TestATimeInTheTermOfAClockThatWasBehindGivesThatTimesStateOrNone` shows the wrong state, and is marked as expected to fail. `TestATimeAfterTheStampsWentBackIsNotRestoredWronglyInSilence` checks the warning.

@@ -213,3 +213,25 @@ func TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestATimeInTheTermOfAClockThatWasBehindGivesThatTimesStateOrNone(t *testing.T) {
+	known.Bug(t, "stamps-1", `it restored revision \d+ for \d+`)
+	l := NewLeader(t, Small, Policy{})
+	l.Run(3, 3)
+	l.Skew = -time.Hour
+	l.TakeOver()
+	l.Run(10, 3)
+	then, want := l.Now, l.State().Revision()
+	l.Now = l.Now.Add(time.Second)
+	l.Run(10, 3)
+	l.Skew = 0
+	l.TakeOver()
+	l.Run(3, 3)
+	switch state, _, err := l.Reader().RestoreAt(l.Ctx, RestorePoint{Time: then}); {
+	case errors.Is(err, ErrAmbiguous):
+	case err != nil:
+		t.Fatal(err)
+	case state.Revision() != want:
+		t.Errorf("it restored revision %d for %d", state.Revision(), want)
+	}
+}
