@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // verify does to the backup in b what the command does.
@@ -428,4 +429,28 @@ func TestAFollowingCopierNoticesThatItsLastPutsHaveGone(t *testing.T) {
 		goOn()
 		w.wantRestore(archive.RestorePoint{}, w.state().Revision())
 	})
+}
+
+func TestARunReportsNothingThatRestsOnADamagedObject(t *testing.T) {
+	known.Bug(t, "rounds-2", `it reported revision \d+, which cannot be restored`)
+	for _, kind := range []string{"chunk", "snapshot"} {
+		t.Run(kind, func(t *testing.T) {
+			w := newWorld(t)
+			w.write(4)
+			name := objname.Meta(w.snapshot())
+			if w.write(2); kind == "chunk" {
+				name = objname.Chunk(w.head.Chunks[4])
+			}
+			w.backUp()
+			w.flip(w.target, dataPrefix+name)
+			w.write(1)
+			if err := w.tryBackup(w.locked(), 0); err != nil {
+				if !strings.Contains(err.Error(), name) {
+					t.Errorf("it did not name %s: %v", name, err)
+				}
+			} else if _, err := w.restore(archive.RestorePoint{}); err != nil {
+				t.Errorf("it reported revision %d, which cannot be restored: %v", w.state().Revision(), err)
+			}
+		})
+	}
 }
