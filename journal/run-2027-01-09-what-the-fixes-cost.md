@@ -18,3 +18,17 @@ go run ./bench heartbeats --keys 300000 --duration 10s --warm-up 2s
 | the nodes' CPU for each, µs | 79, 75, 75 | **75** | 78, 78, 76 | **78** |
 
 Every median of 4c53d342 lies within the range of 13136ef0's runs. So these runs show no cost, and would miss one of a fifth in a failover.
+
+## The last build
+
+The same commands, and the fleet's steady load, with 215e51f9.
+
+| | 13136ef0 | 215e51f9 |
+|---|---|---|
+| steady p99, ms | 7.99, 7.88, 7.73 | 8.36, 8.47, 7.60 |
+| p99 across a killed leader, ms | 196, 197, 199 | 275, 210, 198 |
+| the worst of each run's three kills, ms | 221, 214, 247 | 349, 273, 295 |
+| p99 across an unplugged leader, ms | 358, 414, 435 | 448, 436, 462 |
+| most small writes a second, thousands | 206, 197, 199 | 199, 190, 193 |
+
+The worst kills and the unplugged leader lie outside 13136ef0's range. Their cause was not looked for.
