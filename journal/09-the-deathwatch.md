@@ -32,7 +32,7 @@ memory, so that signal is nearly always early. The watcher then shuts down the p
 port and the clients' streams, in that order.
 
 Followers now lose the leader after 1-5 ms, in each of six runs, while the process itself lingers for 90-174 ms. The p99 across
-the kill in three later runs on a quiet machine was 54, 28 and 46 ms; [performance.md](run-2027-01-05-against-etcd.md) has the rest.
+the kill in three later runs on a quiet machine was 54, 28 and 46 ms; [performance.md](runs/run-2027-01-05-against-etcd.md) has the rest.
 What is left is the put, and 25 ms to work off the writes that waited for it.
 
 ## What it costs, and what it doesn't do

@@ -43,4 +43,4 @@ not measured; it could save one system call, not the flush.
 - **Spares are written 256 KB at a time, each step synced.** Writing one whole put 20 to 34 ms into the p99, in every run:
   the appends queue behind it. 64 KB was no clear gain.
 - **`Trim` does no I/O**, and moving to the next segment costs one `open`.
-  `TestAPreparedLogAppendsOnlyABatchAndItsWitnessInBoundedSpace` holds an append to exactly that, and to the [witness](bug-L12-the-last-batch.md) that came later.
+  `TestAPreparedLogAppendsOnlyABatchAndItsWitnessInBoundedSpace` holds an append to exactly that, and to the [witness](bugs/bug-L12-the-last-batch.md) that came later.

@@ -35,7 +35,7 @@ fixed one. 200 ms would have passed too, but it is no longer than TCP's shortest
 
 With the leader unplugged at full size, the median gap was 0.38 to 0.40 s for plain clients, HAProxy and the proxy. It was 0.51 s with 3,000 users of
 package `client`, and 0.44 s on separate machines, where there was no needless takeover either
-([the record](run-2027-01-05-dead-machines.md)). No soak of 30 minutes was run with all 4 GB.
+([the record](runs/run-2027-01-05-dead-machines.md)). No soak of 30 minutes was run with all 4 GB.
 
 ## What went wrong
 

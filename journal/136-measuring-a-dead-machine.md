@@ -8,7 +8,7 @@ tell the clients. The victim is the busiest node, since a client that keeps to o
 
 That choice found a miss that we had not expected. Clients never move back, so a few deaths in a row put 90% or more of them on one node, and its death
 took 1.2 to 1.6 s where a fair share took 0.5. We guessed that they had not yet redialled the mended node, and added `--rest 9s`. The median fell to 0.53 s, but they
-crowded all the same, so the guess is at best a part of it. [Both runs are recorded](run-2027-01-05-dead-machines.md).
+crowded all the same, so the guess is at best a part of it. [Both runs are recorded](runs/run-2027-01-05-dead-machines.md).
 
 ## The generator was the bottleneck again
 

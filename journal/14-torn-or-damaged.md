@@ -19,7 +19,7 @@ the absence of a confirmed write. Taking a torn tail for damage turns a power cu
   of each write. A checksum in every sector would tell a flipped bit from a missing sector, but a disk that
   tears inside a sector would then look damaged after a power cut, perhaps on all nodes at once. We accept the
   gap, which to the protocol is one rolled-back disk, and narrow it for free: each manifest records how far the log was synced.
-  We have since [paid for the second sync](bug-L12-the-last-batch.md).
+  We have since [paid for the second sync](bugs/bug-L12-the-last-batch.md).
 
 ## Do the tests have teeth?
 

@@ -5,7 +5,7 @@ Decided on 2027-01-05: a client that loses its node picks the next by chance. St
 ## The problem
 
 One death cost package `client` half a second. But when the busiest node died again and again, 90% or more of the fleet was soon on one node,
-and its death cost 1.2 to 1.6 s. In one death of fifty, 61 calls failed. [The record](run-2027-01-05-dead-machines.md#after-clients-were-kept-spread) has every run.
+and its death cost 1.2 to 1.6 s. In one death of fifty, 61 calls failed. [The record](runs/run-2027-01-05-dead-machines.md#after-clients-were-kept-spread) has every run.
 
 ## Our wrong guess
 

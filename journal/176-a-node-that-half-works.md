@@ -54,4 +54,4 @@ We first gave the node's read 2.5 s, expecting clients to leave within 3.2 s. On
 ## What is left
 
 A client whose slow link is full of events for over a second leaves its node, and goes on elsewhere with longer timeouts. If a path loses only packets of
-over 1,500 bytes, the node is admitted again, each return counts as a mistake, and the timeouts grew past five seconds, until [J19](bug-J19-a-path-that-loses-large-answers.md). A node's read does not show whether its watchers lag.
+over 1,500 bytes, the node is admitted again, each return counts as a mistake, and the timeouts grew past five seconds, until [J19](bugs/bug-J19-a-path-that-loses-large-answers.md). A node's read does not show whether its watchers lag.

@@ -59,7 +59,7 @@ These are alternating runs on a quiet 32-core machine, of `go run ./bench compar
   its place among them, and the other merged those entries' steps to speed up a restore. The merging only helped writes without request
   ids, which the restore's benchmark has and real clients do not, so it went.
 
-[The results](run-2027-01-05-values.md) have the final figures, and what is still missing.
+[The results](runs/run-2027-01-05-values.md) have the final figures, and what is still missing.
 
 ## What stays
 

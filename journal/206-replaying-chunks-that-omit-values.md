@@ -3,7 +3,7 @@
 ## The problem
 
 `go test ./test/faults -run TestValuesThatAreNotAtHandComeLateButRight -full` makes 4,000 writes a second while it destroys every node's cached
-values each 50 ms. It failed in the [independent check](run-2027-01-05-values-check.md). No answer was wrong, but watchers with
+values each 50 ms. It failed in the [independent check](runs/run-2027-01-05-values-check.md). No answer was wrong, but watchers with
 `prev_kv` got about 25 revisions a second, and never caught up. The small size had always passed.
 
 A leader that lacks a previous value leaves it out of the chunk. A stream then fetched the values of its outbox from all over the bucket,

@@ -10,30 +10,30 @@ Six tests lost their names, and each has a successor. None was marked as expecte
 
 ## Weaker, and mended
 
-**test/sim's `stories_test.go` and `liveness_test.go`** allowed seven failovers more time, for [R1's](bug-R1-a-head-that-is-put-back.md) announcement. Only one had kept its old limit in a marked test. We ran all with the old limits.
+**test/sim's `stories_test.go` and `liveness_test.go`** allowed seven failovers more time, for [R1's](bugs/bug-R1-a-head-that-is-put-back.md) announcement. Only one had kept its old limit in a marked test. We ran all with the old limits.
 
 | story | old limit | worst of its ten seeds | now |
 |---|---|---|---|
 | a killed leader | 400 ms | 383 ms | The old limit is back. |
 | a leader that is only busy | 1 s | 942 ms | The same. |
 | a slow bucket | 7 s | 6.6 s | The same. |
-| a silent leader | 490 ms | 666 ms | It was marked already, as [C3](bug-C3-a-failover-takes-longer-than-promised.md). |
+| a silent leader | 490 ms | 666 ms | It was marked already, as [C3](bugs/bug-C3-a-failover-takes-longer-than-promised.md). |
 | a kill after the followers' stalls | 250 ms | 373 ms | A marked test of C3 has the old limit. |
 | a hand-over | 400 ms | 438 ms | The same. |
 | one of two voters | 4.5 s | 4.87 s | The same. |
 
 The first three have little to spare: with a hundred seeds their worst were 505 ms, 1.02 s and 8.2 s. Of those hundred, at least one also broke the silent leader's raised limit, by 6 ms.
 
-**`TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote`** no longer saw a write with an id get 503, as [F85](bug-F85-applied-and-told-to-try-again.md) noted. It does again, and catches that mistake. It is newer than de2a8f9, so the command does not list it.
+**`TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote`** no longer saw a write with an id get 503, as [F85](bugs/bug-F85-applied-and-told-to-try-again.md) noted. It does again, and catches that mistake. It is newer than de2a8f9, so the command does not list it.
 
 ## Still weaker
 
 | file | what it no longer asks | why it stays |
 |---|---|---|
-| test/faults `bucket_test.go` | That a slow bucket deposes nobody at the shipped leader timeout. The small run has 1.5 s, so it misses a shorter stall. | A busy machine stalls for longer than 250 ms by itself ([M8](bug-M8-tests-on-a-starved-machine.md)). `-full` and the simulation keep the shipped timeout. The old form passed three runs of three, at a load of up to 215. |
-| test/sim `memory.go` | That writes whose values are loaded fit the limit while the backlog is full. They may hold one window more. | The node's budget has that window, and the model lacked it ([R6](bug-R6-a-write-passed-over.md)). The old check passed seeds 1 to 4,000. |
-| bench `bench_test.go` | That many watchers are audited beside compaction. One is, in test/e2e, which judges the bucket's lowest size and not its last. | [K10](bug-K10-one-point-of-a-sawtooth.md). In two runs the bucket sawed between 17 and 29 MB, so the old limit of 27 to 30 was at its peaks. |
-| test/recovery `recovery_test.go` | That a recovery past paused nodes needs no `--accept-loss`. | [F80](bug-F80-a-recovery-that-was-shut-out.md) made that a refusal, which a new test demands. Its read-only watcher names a revision, for X9, and a watch must now be created without error. |
+| test/faults `bucket_test.go` | That a slow bucket deposes nobody at the shipped leader timeout. The small run has 1.5 s, so it misses a shorter stall. | A busy machine stalls for longer than 250 ms by itself ([M8](bugs/bug-M8-tests-on-a-starved-machine.md)). `-full` and the simulation keep the shipped timeout. The old form passed three runs of three, at a load of up to 215. |
+| test/sim `memory.go` | That writes whose values are loaded fit the limit while the backlog is full. They may hold one window more. | The node's budget has that window, and the model lacked it ([R6](bugs/bug-R6-a-write-passed-over.md)). The old check passed seeds 1 to 4,000. |
+| bench `bench_test.go` | That many watchers are audited beside compaction. One is, in test/e2e, which judges the bucket's lowest size and not its last. | [K10](bugs/bug-K10-one-point-of-a-sawtooth.md). In two runs the bucket sawed between 17 and 29 MB, so the old limit of 27 to 30 was at its peaks. |
+| test/recovery `recovery_test.go` | That a recovery past paused nodes needs no `--accept-loss`. | [F80](bugs/bug-F80-a-recovery-that-was-shut-out.md) made that a refusal, which a new test demands. Its read-only watcher names a revision, for X9, and a watch must now be created without error. |
 | test/faults `load/bare.go`, `route_test.go` | That etcd's client copes with the answers to its own cancellations, which the load now keeps from it. | It panicked (M8). The bare streams still check those answers. |
 
 ## Changed as a recorded fix demands, and as exact as before
@@ -78,6 +78,6 @@ The first three have little to spare: with a hundred seeds their worst were 505 
 
 ## Changed since
 
-The journal's pages of [F102](bug-F102-renewals-that-go-alone.md), [F92](bug-F92-an-answer-for-another-watch.md), [F117](bug-F117-a-token-that-others-refuse.md), [E3](bug-E3-a-json-campaign-held-up.md) and [F32](bug-F32-a-short-ttl-after-one-stall.md) have their own second readings.
+The journal's pages of [F102](bugs/bug-F102-renewals-that-go-alone.md), [F92](bugs/bug-F92-an-answer-for-another-watch.md), [F117](bugs/bug-F117-a-token-that-others-refuse.md), [E3](bugs/bug-E3-a-json-campaign-held-up.md) and [F32](bugs/bug-F32-a-short-ttl-after-one-stall.md) have their own second readings.
 Someone who did not write them read these too. In etcdapi's `cutoff_test.go` a helper moved. Failover's relay closes one more connection, and `test/cluster/older.go` sees one more version.
 X10's marked test moved to `branch_test.go`, where its first case now passes as a test of its own, and three cases must fail.

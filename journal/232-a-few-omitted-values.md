@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported as it stands. [K9](bug-K9-a-few-omitted-values.md) has today's fix.*
+*From a branch that never landed. Not ported as it stands. [K9](bugs/bug-K9-a-few-omitted-values.md) has today's fix.*
 
 # A few omitted values
 

@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported as it stands. [K1](bug-K1-a-hiccup-in-an-outage.md) has what was done about it.*
+*From a branch that never landed. Not ported as it stands. [K1](bugs/bug-K1-a-hiccup-in-an-outage.md) has what was done about it.*
 
 # A leader that stalls while the bucket is down
 

@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported as it stands. [R1](bug-R1-a-head-that-is-put-back.md) has what was done about it.*
+*From a branch that never landed. Not ported as it stands. [R1](bugs/bug-R1-a-head-that-is-put-back.md) has what was done about it.*
 
 # A leader that stays cut off, and whose head is put back
 

@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported, but for the old request for a seal: see [L5](bug-L5-an-old-request-for-a-seal.md).*
+*From a branch that never landed. Not ported, but for the old request for a seal: see [L5](bugs/bug-L5-an-old-request-for-a-seal.md).*
 
 # Attacking packed values, the check of the bucket and the accounts
 

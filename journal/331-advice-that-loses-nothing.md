@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported as it stands. [L10](bug-L10-a-wrong-address-or-name.md) has today's advice on a wrong address or name.*
+*From a branch that never landed. Not ported as it stands. [L10](bugs/bug-L10-a-wrong-address-or-name.md) has today's advice on a wrong address or name.*
 
 # Advice that loses nothing
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[X10](bug-X3-not-the-current-cluster.md): all that was in a bucket was in its copy. Clients guessed which nodes were kin from the leaders that they named, and proved
+[X10](bugs/bug-X3-not-the-current-cluster.md): all that was in a bucket was in its copy. Clients guessed which nodes were kin from the leaders that they named, and proved
 a copy with a pair of linearizable reads. A known test showed three ways in which the guess was wrong, it could stall a client for 15 s where there was no copy,
 and a stock client had no defence at all.
 

@@ -1,6 +1,6 @@
 # Blocks of revisions
 
-Decision: a cluster and its restores take blocks of revisions from one object, by conditional put, and a leader extends or leaves its block before the end. No clock has a say. 2027-01-08. Stands. It replaces [O2](bug-O2-revisions-used-twice.md)'s jump to the clock, and closes [A1](bug-A1-a-watcher-from-further-ahead.md).
+Decision: a cluster and its restores take blocks of revisions from one object, by conditional put, and a leader extends or leaves its block before the end. No clock has a say. 2027-01-08. Stands. It replaces [O2](bugs/bug-O2-revisions-used-twice.md)'s jump to the clock, and closes [A1](bugs/bug-A1-a-watcher-from-further-ahead.md).
 
 ## The problem
 

@@ -25,7 +25,7 @@ The checks have a goroutine of their own. They only read, so the maintainer's st
 
 ## Repairing it
 
-[H2](bug-H2-each-node-lacks-another-value.md) turned down asking peers, because values would share the links that carry the heartbeats. A connection for each call
+[H2](bugs/bug-H2-each-node-lacks-another-value.md) turned down asking peers, because values would share the links that carry the heartbeats. A connection for each call
 has no such cost, and needs no ids, windows or cancellation. It pays a TLS handshake for each 2 MiB, which matters little on a path that only damage takes. Handing the lease round is deleted.
 
 The salvage stays. It looked redundant, but where one value is lost on every node it is still the only thing that gets that value's neighbours back into the bucket.

@@ -1,6 +1,6 @@
 # 411: No node leaves cleanly with the last copy
 
-**The problem.** The keys are in the bucket and in memory. However often the leader looks, damage can come just before a stop. [V2](bug-V2-ready-without-its-values.md)
+**The problem.** The keys are in the bucket and in memory. However often the leader looks, damage can come just before a stop. [V2](bugs/bug-V2-ready-without-its-values.md)
 showed that no rule for readiness can close that: a node that lacks a value cannot know that it has just rotted. The node that *has* the value can find out, as it leaves.
 
 | option | |

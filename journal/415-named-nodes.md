@@ -1,6 +1,6 @@
 # 415. A recovery works from saved logs, and gives up only the nodes that are named
 
-**The problem.** `cairn recover` dialled the nodes, and took one that did not answer for dead. [F80](bug-F80-a-recovery-that-was-shut-out.md) was patched three times, and its page ended with "no fix possible":
+**The problem.** `cairn recover` dialled the nodes, and took one that did not answer for dead. [F80](bugs/bug-F80-a-recovery-that-was-shut-out.md) was patched three times, and its page ended with "no fix possible":
 a node at a new address, which the bucket refuses, looks just like a dead one. That is true, and so the command must not decide. It also had two planners, with two ideas of which nodes were accounted for.
 
 **The decision.** There is one plan. Each node of which there is a trace has stopped cleanly, has a current log in the bucket, or is named in `--give-up`. The peer client and the probe of ports are gone.

@@ -14,7 +14,7 @@ on the path that a lost previous value already took, so no notice claims the eve
 
 If no watch of the stream may go on, the stream ends as before. That is how a client comes to sign in after `auth enable`, and it gives Go's client the reason.
 F83's own test showed that cancelling was not enough, since `auth enable` must still end streams. So a node now sends final progress notices, as the proxy does.
-[F83's page](bug-F83-a-change-of-rights-and-a-quiet-watch.md) had thought that all events must be out first. They need not be: a notice stops one revision short of the watch's first unsent event.
+[F83's page](bugs/bug-F83-a-change-of-rights-and-a-quiet-watch.md) had thought that all events must be out first. They need not be: a notice stops one revision short of the watch's first unsent event.
 It goes only to a watch that would otherwise resume from a compacted revision, since a program may not expect one. That also closes the first half of F94.
 
 **What it costs.**

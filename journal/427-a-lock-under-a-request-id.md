@@ -1,6 +1,6 @@
 # 427. A lock under a request id
 
-**The problem.** A JSON `Lock` that the network held up has the same bytes as a new one, and took a place again ([E3](bug-E3-a-json-campaign-held-up.md)). Only its client can tell them apart.
+**The problem.** A JSON `Lock` that the network held up has the same bytes as a new one, and took a place again ([E3](bugs/bug-E3-a-json-campaign-held-up.md)). Only its client can tell them apart.
 
 | option | why, or why not |
 |---|---|

@@ -22,7 +22,7 @@ The workarounds are now in `etcdapi/workarounds.go`, behind `WorkaroundsFor`. De
 ## A machine that is put back with its memory
 
 J14 takes two failed machines of three. To confirm only at every voter, or at the bucket, would close it, but one slow follower would then hold up each write. So it is an assumption in the guarantees.
-[Its page](bug-J14-put-back-with-its-memory.md) has the proof that the survivors cannot tell. The marked `TestAWriteSurvivesItsLeaderThoughTheFollowerThatHadItIsPutBackWithItsMemory` is replaced by three stories:
+[Its page](bugs/bug-J14-put-back-with-its-memory.md) has the proof that the survivors cannot tell. The marked `TestAWriteSurvivesItsLeaderThoughTheFollowerThatHadItIsPutBackWithItsMemory` is replaced by three stories:
 
 | story | failures | the write |
 |---|---|---|

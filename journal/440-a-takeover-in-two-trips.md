@@ -1,6 +1,6 @@
 # 440: A takeover in two trips to the bucket, and why not in one
 
-**The problem.** Since [R1](bug-R1-a-head-that-is-put-back.md) a winner bids, puts its record, and then reads all the records and the head. After a silent death a trial put comes first.
+**The problem.** Since [R1](bugs/bug-R1-a-head-that-is-put-back.md) a winner bids, puts its record, and then reads all the records and the head. After a silent death a trial put comes first.
 Only the bid was hedged, and each read waited for the slowest of five requests. A kill stopped writes for 0.7 s, where it had been 0.1.
 
 ## The floor

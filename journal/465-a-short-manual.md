@@ -26,7 +26,7 @@ The figures of v0.2.0 (f87f8f7) and etcd 3.7 are from an outside check of the re
 | cores of three nodes | 5.5 | 10.5 |
 | most writes a second; most small ones | 23,600; 63,600 | 6,300; 9,100 |
 
-[Our own runs of the same code](run-2027-01-06-what-the-fixes-cost.md#the-last-commit) gave 11.7 ms and 0.62 s, but had no etcd beside them. The old README set those against etcd's 74 ms from another day,
+[Our own runs of the same code](runs/run-2027-01-06-what-the-fixes-cost.md#the-last-commit) gave 11.7 ms and 0.62 s, but had no etcd beside them. The old README set those against etcd's 74 ms from another day,
 and so seemed to meet the goal of a quarter of etcd's steady p99. Side by side, it is missed.
 
 ## What went wrong

@@ -1,6 +1,6 @@
 # 471. Adopting a copy closes its original
 
-[stores-L3](bug-stores-L3-a-closed-original-goes-on-serving.md), [N4](bug-known-N4-adopt-can-leave-two-homes.md) and [X10](bug-known-X10-an-exact-clone.md) replace these decisions.
+[stores-L3](bugs/bug-stores-L3-a-closed-original-goes-on-serving.md), [N4](bugs/bug-known-N4-adopt-can-leave-two-homes.md) and [X10](bugs/bug-known-X10-an-exact-clone.md) replace these decisions.
 
 ## The problem
 

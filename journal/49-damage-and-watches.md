@@ -7,7 +7,7 @@ watcher of old history took down every current one beside it.
 
 Now the watch alone is canceled, with the object's name as the reason. If that leaves the stream with no watch, the stream
 ends with `DataLoss` as before, so the commonest case, one watch from `etcdctl`, still says why. The price: a Go program
-with other watches sees a closed channel and no error, though [it gets one when it tries again](bug-J16-a-channel-that-is-only-closed.md). The node logs each attempt, and
+with other watches sees a closed channel and no error, though [it gets one when it tries again](bugs/bug-J16-a-channel-that-is-only-closed.md). The node logs each attempt, and
 [alerts](../docs/operate/alerts.md#cairndamage).
 
 A second fault was beneath that one. A pass ended every member whose cursor was at the damage, though most watch a few

@@ -20,7 +20,7 @@ fd64ba3 has zones, but no outage lease. The rest of `plan full` was not run.
 
 ## The failures
 
-**`lost-head` is [R1](bug-R1-a-head-that-is-put-back.md), which is open.** The leader that was cut off put the head once, on the older one, and halted within 0.3 s.
+**`lost-head` is [R1](bugs/bug-R1-a-head-that-is-put-back.md), which is open.** The leader that was cut off put the head once, on the older one, and halted within 0.3 s.
 It confirmed nothing by that, and all nodes went on once the newest head was back.
 
 **The power cuts allow no line at ERROR,** and a node now logs `trouble kind=no_leader` at that level after 3 s without a leader.

@@ -13,7 +13,7 @@ By somebody who wrote none of the code. 2027-01-08. The runs went three at a tim
 | 5213d98 | short's *head* | 50505 | 4,423 | **failed** `lost-head`: R1, which is open |
 | 5213d98 | more's *direct* | 50506 | | stopped for lack of time after its last fault, with no verdict |
 
-**Seed 50505** is [R1's extra put](bug-R1-a-head-that-is-put-back.md). Node 0 was cut off, and node 1 won epoch 2 at 32.252 s past the minute. The older head was put back, and node 0's conditional put,
+**Seed 50505** is [R1's extra put](bugs/bug-R1-a-head-that-is-put-back.md). Node 0 was cut off, and node 1 won epoch 2 at 32.252 s past the minute. The older head was put back, and node 0's conditional put,
 sent at 32.438, got status 200. Node 0 halted at 32.856, naming a head of epoch 1 at revision 1193, beyond the 835 of epoch 2's. No other rule was broken, so no write was lost and no answer was wrong. It was not run again.
 
 ## A fault: `cairn adopt` closed an original that still ran

@@ -6,7 +6,7 @@ Replaced in part by [610](610-why-two-syncs-stay.md): twins were taken out again
 
 ## The problem
 
-Since [L12](bug-L12-the-last-batch.md) each batch was synced and then a witness of it, so that a damaged last batch does not pass for a torn one. That is four trips to the disk in a row: two writes and two flushes.
+Since [L12](bugs/bug-L12-the-last-batch.md) each batch was synced and then a witness of it, so that a damaged last batch does not pass for a torn one. That is four trips to the disk in a row: two writes and two flushes.
 Leaving the witness out took 0.3 ms off a lone put and 0.6 ms off the median at the fleet's load. Nothing else on the path was worth as much.
 
 The disk alone, in microseconds for a batch of 8 KB (ext4 on a virtual disk with a write cache and no FUA; medians of 400, two runs):

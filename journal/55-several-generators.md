@@ -6,7 +6,7 @@ nothing, and ten times the load doesn't fit through one machine's link: 300,000 
 **Several generators share no ledger.** Each has its own prefix, fleet and checks, so every check stays exact, and they
 only need to measure the same seconds. They meet before each step by writing a key to the store and counting the
 others'. A start time on the command line would have needed a guess at how long loading takes (18 to 140 s here). The
-price is that percentiles can't be merged, so [scaling.md](run-2027-01-05-separate-machines.md) gives the worst generator's. They
+price is that percentiles can't be merged, so [scaling.md](runs/run-2027-01-05-separate-machines.md) gives the worst generator's. They
 agreed closely: in one step, eight p99s lay between 762 and 775 ms.
 
 **A fault is dated from the record.** With `--takeover` the load goes on until a write is confirmed in a later term, and

@@ -5,7 +5,7 @@ They weren't: twelve learners used one core each at 10,000 writes a second. The 
 
 ## The runs
 
-Three voters, and the generators as in [scaling.md](run-2027-01-05-separate-machines.md), with `--tasks 3` for 2.5 GB. Median / p99 in ms to the last
+Three voters, and the generators as in [scaling.md](runs/run-2027-01-05-separate-machines.md), with `--tasks 3` for 2.5 GB. Median / p99 in ms to the last
 watcher, of the worst generator, at each rate offered. A step lasted 12 s; with 10 GB, 15 or 30 s. Each row is one run.
 
 | learners | data | writes go to | commit | 10,000 a second | 20,000 | 25,000 | 30,000 |

@@ -41,7 +41,7 @@ Failed compares did not go away: at 45,000 there were still 361,000. They no lon
 
 With all 600,000 keys the same 24 cores are full sooner. At c5956b9, offered 20, 24, 27, 30 and 33 thousand a second, they confirmed
 19.9, 23.8, 26.0, 26.2 and 25.4 thousand, with a p99 of 55, 179, 784, 2,584 and 3,923 ms. Beside other work on the machine, an offer
-of 24 to 60 thousand gave 21.7 to 23.2. [On separate machines](run-2027-01-05-separate-machines.md#ten-times-the-load) needless takeovers went from six to none.
+of 24 to 60 thousand gave 21.7 to 23.2. [On separate machines](runs/run-2027-01-05-separate-machines.md#ten-times-the-load) needless takeovers went from six to none.
 
 ## The tests, and two mistakes in making them
 

@@ -30,7 +30,7 @@ The hard part was when to give a relay up.
 
 ## Every run
 
-500,000 watchers, 10 GB, and the generators as in [scaling.md](run-2027-01-05-separate-machines.md). The machines changed between most runs and
+500,000 watchers, 10 GB, and the generators as in [scaling.md](runs/run-2027-01-05-separate-machines.md). The machines changed between most runs and
 their hosts were crowded, so the rows show what gave way and not what each change gained. Writes confirmed a second, and p99 to the last watcher,
 at 30,000 offered:
 

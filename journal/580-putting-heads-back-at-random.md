@@ -42,7 +42,7 @@ The model has no second old node. But until a later head is announced, the voter
 
 | story | seeds | what it is |
 |---|---|---|
-| `…CutOffAMomentAgoConfirmsNothing…`: "two histories" | 69 | The leader's put lands on the head that was put back, with pending entries. No node has shown them. It is the known [extra put](bug-R1-a-head-that-is-put-back.md), and the new seeds run on past such puts. |
+| `…CutOffAMomentAgoConfirmsNothing…`: "two histories" | 69 | The leader's put lands on the head that was put back, with pending entries. No node has shown them. It is the known [extra put](bugs/bug-R1-a-head-that-is-put-back.md), and the new seeds run on past such puts. |
 | `TestAThrottledBucketDelays…`: too many reads | 26, 38 | Hedged copies, with those of the change of voters that follows. In seed 26, which we traced, the gap was 0.28 s. |
 | the same, at 3 reads a second | 39, 71 | Gaps of 1.008 and 1.006 s, against 1. |
 | `TestWritesGoOnAboutHalfASecond…` | 32 | A gap of 497 ms, against 490. |

@@ -4,7 +4,7 @@ All figures are from the simulation. 2027-01-08.
 
 ## R12: most of it was a read that could never be answered
 
-[Its page](bug-R12-a-head-outlasts-its-lease.md) blamed heads that outlast their lease, and so did we. But in the three failing seeds that we traced, writes were committed in time. The story also asks for a read.
+[Its page](bugs/bug-R12-a-head-outlasts-its-lease.md) blamed heads that outlast their lease, and so did we. But in the three failing seeds that we traced, writes were committed in time. The story also asks for a read.
 A node sends an unanswered read again after three seconds, under a new serial, and ignores replies to the old one. A leader that only the bucket vouches for took eleven seconds over each.
 So every reply came too late, for as long as the bucket was slow. Two requests of 2 s are enough for that.
 

@@ -26,4 +26,4 @@ The last three shared their machine with other work. We did not find what made t
 **That mending of the benchmark had a flaw of its own**, which its second reader missed too. It looked only at writes that
 were due after the fault, so a gap that began *at* the fault had no near end, and a killed leader seemed to cost 7 ms. Nobody
 had tried it on a leader; the figure was too good to believe. It again takes the gap from all the round's writes.
-[performance.md](run-2027-01-05-against-etcd.md) has every fault, measured afresh.
+[performance.md](runs/run-2027-01-05-against-etcd.md) has every fault, measured afresh.

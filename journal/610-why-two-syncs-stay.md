@@ -18,7 +18,7 @@ With twins they emptied their logs, and the cluster did not come back.
 
 540 called the second row the safe side. It is, for one node of three. But one power loss reaches all nodes, and they are writing the same batch. Each then deletes its log, with every
 confirmed write that the bucket lacks, which in an outage of the bucket may be hours of them. The promise is that any number of nodes may crash and return with their disks,
-and the log has always assumed only that a cut write harms nothing *outside* its blocks. The fourth row reopens [L12](bug-L12-the-last-batch.md).
+and the log has always assumed only that a cut write harms nothing *outside* its blocks. The fourth row reopens [L12](bugs/bug-L12-the-last-batch.md).
 
 ## Options
 

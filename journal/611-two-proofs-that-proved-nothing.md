@@ -12,7 +12,7 @@ A race that is throttled whole gives no verdict. `TestProbeRacesAlsoWhereItsPuts
 
 ## A CRC that is only repeated
 
-MD5 was dropped once the store repeated a put's CRC32C. A store that keeps that header as metadata repeats it too, and its puts then had no checksum that it tested, which is [J27](bug-J27-a-put-that-changed-on-the-way.md) again.
+MD5 was dropped once the store repeated a put's CRC32C. A store that keeps that header as metadata repeats it too, and its puts then had no checksum that it tested, which is [J27](bugs/bug-J27-a-put-that-changed-on-the-way.md) again.
 
 | option | verdict |
 |---|---|

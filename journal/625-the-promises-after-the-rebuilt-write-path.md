@@ -27,7 +27,7 @@ Each run was made once, with up to eleven side by side. **One failed:** `short`'
 
 They have 1.9 million confirmed writes. Not run: the rest of `full`, `zones` and `upgrade`, `fast`, power cuts.
 
-**The failure** is `lost-head` in *head-put-back-at-once*, with seed 9304, and is the known [R1](bug-R1-a-head-that-is-put-back.md): the leader that was cut off put the head once, on the older one,
+**The failure** is `lost-head` in *head-put-back-at-once*, with seed 9304, and is the known [R1](bugs/bug-R1-a-head-that-is-put-back.md): the leader that was cut off put the head once, on the older one,
 and halted 32 ms after that landed. No other rule broke. It had read one other node's record 46 ms before the put, and was still waiting for the second. **It is not mended.**
 To see whether it has become more likely, that fault alone was run with seeds 9401 to 9408 and 9411 to 9418. Nothing else broke in those either.
 

@@ -25,7 +25,7 @@ The Helm chart runs no proxy, so it has nothing for this.
 A watch moves at a checkpoint, by the path that the proxy uses to shed one. A watch outlives its token but cannot be resumed without it, so it first asks the next node for its `Status`, and stays if that fails.
 A second reader found that a move to a node at its `--max-watches` ended the stream. It now moves on again.
 
-Spreading may make [X6](bug-X8-when-to-leave-a-slow-node.md) worse.
+Spreading may make [X6](bugs/bug-X8-when-to-leave-a-slow-node.md) worse.
 
 We did not measure a failover with `--zone`. The client's connections and rules are the same, but one proxy then has all its watches on one node. [571](571-moving-before-the-takeover.md) has what 38,000 cost.
 On separate machines six of ten proxies were seen in one zone after a strained start, which may have been the five to ten minutes without a preference.

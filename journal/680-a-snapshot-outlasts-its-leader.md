@@ -1,6 +1,6 @@
 # 680: A snapshot outlasts its leader
 
-**The problem.** [K6](bug-K6-frequent-takeovers.md): only the process that began a snapshot could finish it, and one of 40 GB takes minutes. Two things stood in a successor's way.
+**The problem.** [K6](bugs/bug-K6-frequent-takeovers.md): only the process that began a snapshot could finish it, and one of 40 GB takes minutes. Two things stood in a successor's way.
 It lacks the state at the snapshot's position, and its puts could race with the dead leader's.
 
 | option | why not, or why |

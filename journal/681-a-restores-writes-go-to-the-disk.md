@@ -1,6 +1,6 @@
 # 681: The writes of a long restore go to the disk
 
-**The problem.** [K4](bug-K4-a-restore-that-keeps-every-change.md): a restoring follower dropped the writes that it had no memory for, and restored again for as long as they went on.
+**The problem.** [K4](bugs/bug-K4-a-restore-that-keeps-every-change.md): a restoring follower dropped the writes that it had no memory for, and restored again for as long as they went on.
 
 | option | why not, or why |
 |---|---|

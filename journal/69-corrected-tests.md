@@ -124,7 +124,7 @@ without a cache lists the past, which is 3 s a page. The mix's author read that 
 
 The slow bucket's story failed its comparison of latencies at d9ba809, beside five other stories at a load of 70 to 110. Its record
 passed every check. The story says that only a machine of its own can be held to its figures, so the run was at fault, and the test
-is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](run-2027-01-05-earlier-checks.md#the-stories-at-full-size) are reported.
+is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](runs/run-2027-01-05-earlier-checks.md#the-stories-at-full-size) are reported.
 
 That exception has since been taken out too, since a replacement must be as strict. The mix is as it was first written, and
 **with `-full` it is expected to overrun again** until a node without a cache lists the past faster. That is not yet done.

@@ -1,6 +1,6 @@
 # A crowd on starved nodes
 
-Decision: a few goroutines send each subscriber the newest view. [X6](bug-X8-when-to-leave-a-slow-node.md) stays open. 2027-01-08. Stands.
+Decision: a few goroutines send each subscriber the newest view. [X6](bugs/bug-X8-when-to-leave-a-slow-node.md) stays open. 2027-01-08. Stands.
 
 ## The problem
 

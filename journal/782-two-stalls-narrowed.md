@@ -4,7 +4,7 @@ Decision: a leader whose voters fall silent reads before it puts, and one whose 
 
 ## R1: the extra put
 
-[Its page](bug-R1-a-head-that-is-put-back.md) shows that a put which is on its way cannot be stopped. But a leader could also *begin* one, without a read, for a second after it was cut off, and a successor needs only 200 ms.
+[Its page](bugs/bug-R1-a-head-that-is-put-back.md) shows that a put which is on its way cannot be stopped. But a leader could also *begin* one, without a read, for a second after it was cut off, and a successor needs only 200 ms.
 It now reads the records and the head first, from 200 ms on. While writes wait, that runs beside their upload. With an open line of succession it does not read, since an heir leaves no record in time.
 
 `TestALeaderThatWasCutOffAMomentAgoConfirmsNothingOnAHeadThatIsPutBack` led us to it. In 1 seed of 100, before any change, that put named an entry, which the simulation counts as a second history though no client saw it. It is now none of 200.

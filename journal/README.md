@@ -241,7 +241,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 ## Work on a branch that never landed
 
 These pages tell of a line of work that began before v0.2.0 and was never merged. Its code and its records of runs were squashed into 58e2cc4, so the commits that they cite are gone. "Stands" on a page speaks of that branch.
-Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says which of the branch's bug fixes were brought over.
+Each begins with what became of it, and [L0](bugs/bug-L0-the-later-work.md) says which of the branch's bug fixes were brought over.
 
 - [225](225-one-memory-monitor.md) One memory monitor
 - [230](230-a-list-that-lasts-minutes.md) A list that lasts minutes
@@ -294,24 +294,24 @@ Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says whic
 Each is true of the commits that it names.
 
 - [466](466-what-the-fault-tests-found.md) What the fault tests found, on one machine and on several
-- [2027-01-04](run-2027-01-04-lean-client.md) One machine, with the benchmark's own watch client
-- [2027-01-05](run-2027-01-05-against-etcd.md) Against etcd, on one machine
-- [2027-01-05](run-2027-01-05-separate-machines.md) On separate machines, and at ten times the load
-- [2027-01-05](run-2027-01-05-history.md) History and replay
-- [2027-01-05](run-2027-01-05-dead-machines.md) Dead machines, and the comparison with the stock client: 2027-01-05
-- [2027-01-05](run-2027-01-05-earlier-checks.md) Earlier checks
-- [2027-01-05](run-2027-01-05-last-round-checks.md) The checks of the last round
-- [2027-01-05](run-2027-01-05-promise-check.md) The promise check, repeated after the fixes: 2027-01-05
-- [2027-01-05](run-2027-01-05-values-check.md) The promise check, after large values left the heap: 2027-01-05
-- [2027-01-05](run-2027-01-05-values.md) Large values on the disk, 5 January 2027
-- [2027-01-05](run-2027-01-05-what-the-fixes-cost.md) What the fixes cost, 5 January 2027
-- [2027-01-06](run-2027-01-06-checks.md) The checks of 2027-01-06
-- [2027-01-06](run-2027-01-06-full-size.md) The three failures at full size, 6 January 2027
-- [2027-01-06](run-2027-01-06-last-checks.md) The last checks of 2027-01-06
-- [2027-01-06](run-2027-01-06-later-checks.md) The later checks of 2027-01-06
-- [2027-01-06](run-2027-01-06-what-the-fixes-cost.md) What the fixes cost, 6 January 2027
-- [2027-01-09](run-2027-01-09-what-the-fixes-cost.md) What the fixes since 13136ef0 cost
-- [2027-01-09](run-2027-01-09-last-checks.md) The last checks of the fixes since 13136ef0
+- [2027-01-04](runs/run-2027-01-04-lean-client.md) One machine, with the benchmark's own watch client
+- [2027-01-05](runs/run-2027-01-05-against-etcd.md) Against etcd, on one machine
+- [2027-01-05](runs/run-2027-01-05-separate-machines.md) On separate machines, and at ten times the load
+- [2027-01-05](runs/run-2027-01-05-history.md) History and replay
+- [2027-01-05](runs/run-2027-01-05-dead-machines.md) Dead machines, and the comparison with the stock client: 2027-01-05
+- [2027-01-05](runs/run-2027-01-05-earlier-checks.md) Earlier checks
+- [2027-01-05](runs/run-2027-01-05-last-round-checks.md) The checks of the last round
+- [2027-01-05](runs/run-2027-01-05-promise-check.md) The promise check, repeated after the fixes: 2027-01-05
+- [2027-01-05](runs/run-2027-01-05-values-check.md) The promise check, after large values left the heap: 2027-01-05
+- [2027-01-05](runs/run-2027-01-05-values.md) Large values on the disk, 5 January 2027
+- [2027-01-05](runs/run-2027-01-05-what-the-fixes-cost.md) What the fixes cost, 5 January 2027
+- [2027-01-06](runs/run-2027-01-06-checks.md) The checks of 2027-01-06
+- [2027-01-06](runs/run-2027-01-06-full-size.md) The three failures at full size, 6 January 2027
+- [2027-01-06](runs/run-2027-01-06-last-checks.md) The last checks of 2027-01-06
+- [2027-01-06](runs/run-2027-01-06-later-checks.md) The later checks of 2027-01-06
+- [2027-01-06](runs/run-2027-01-06-what-the-fixes-cost.md) What the fixes cost, 6 January 2027
+- [2027-01-09](runs/run-2027-01-09-what-the-fixes-cost.md) What the fixes since 13136ef0 cost
+- [2027-01-09](runs/run-2027-01-09-last-checks.md) The last checks of the fixes since 13136ef0
 - [730](730-checking-succession-zones-and-overload.md) The promise check, with succession, inlets and overload
 - [830](830-checking-guests.md) The promise check, with guests and encryption
 - [835](835-trying-to-break-the-door-and-conditional-puts.md) Trying to break the door, the takeover and conditional puts
@@ -370,4 +370,4 @@ Each is true of the commits that it names.
 
 ## Bugs
 
-They have [their own index](bugs.md).
+They have [their own index](bugs/README.md).

@@ -40,7 +40,7 @@ func backupCommand() *cobra.Command {
 	// This gains the metric of the lag. It is off because no port is safe to assume. Give it with --follow. See journal/720-a-second-copy.md.
 	listen := cmd.Flags().String("http-listen", "", "address for /metrics")
 	// This lets a job run less often than the source drops its history. It is off because --keep then promises moments that
-	// are not there. Give it if the moments near each run are enough. See journal/bug-a-daily-backup-has-gaps.md.
+	// are not there. Give it if the moments near each run are enough. See journal/bugs/bug-a-daily-backup-has-gaps.md.
 	allowGaps := cmd.Flags().Bool("allow-gaps", false, "let a single run succeed though the source has dropped revisions since the last, which can then never be restored")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()

@@ -35,14 +35,14 @@ func recoverCommand() *cobra.Command {
 	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
 	// This gains a cluster that runs again when the better way is closed. It is off because it drops confirmed writes that some disk
 	// or node may still have. Give it only when the way that the refusal names cannot be taken. The gain was not measured. See
-	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
+	// journal/bugs/bug-K2-recover-refuses.md and journal/bugs/bug-O6-the-last-copy.md.
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less, or writes that may be missing")
 	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")
 	// This saves waiting out --outage-lease, which takes hours. It is off because nodes that are only cut off would go on confirming
 	// writes that are then dropped. Give it once you have seen that they are stopped. See journal/460-the-outage-lease.md.
 	flags.BoolVar(&options.AssumeStopped, "assume-stopped", false, "do not wait for the nodes that are given up; if they are running after all, what they go on confirming is lost, and their reads are stale")
 	// With an --outage-lease under six hours, this saves the difference. It is off because nodes that are only cut off would answer
-	// reads that lack the recovered cluster's writes. Give it if no client can reach them. See journal/bug-known-N16-a-quorum-that-was-given-up.md.
+	// reads that lack the recovered cluster's writes. Give it if no client can reach them. See journal/bugs/bug-known-N16-a-quorum-that-was-given-up.md.
 	flags.BoolVar(&options.AcceptStaleReads, "accept-stale-reads", false, "wait only for the --outage-lease of the nodes that are given up; if they are running, they answer stale reads for up to six hours")
 	// The command once dialled the nodes. Scripts that still say how keep working.
 	for _, name := range []string{"reply-listen", "reply-advertise", "peer-cert-file", "peer-key-file", "peer-trusted-ca-file"} {

@@ -92,12 +92,12 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache (default with no --bucket: "+node.FirstRunName+".cairn)")
 	// This gains a single node that starts by one command. It is off because a mistyped --data-dir, a volume that is not mounted or a
 	// forgotten --bucket then gives an empty store. Give it to a node whose data is thrown away, or for one start.
-	// See journal/bug-known-N12-a-slip-makes-an-empty-store.md.
+	// See journal/bugs/bug-known-N12-a-slip-makes-an-empty-store.md.
 	flags.BoolVar(&cfg.InitIfEmpty, "init-if-empty", false, "with no --bucket, make a new, empty store if --data-dir has none; left on, it makes one after a slip in the settings too")
 	flags.Var((*keyPath)(&cfg.EncryptionKeyFile), keyFlagName, keyFlagUsage+"; reloaded when it changes")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
-	// snapshot of a cluster that is down. The gain was not measured. See journal/bug-X9-a-read-only-node-is-asked-for-the-present.md.
+	// snapshot of a cluster that is down. The gain was not measured. See journal/bugs/bug-X9-a-read-only-node-is-asked-for-the-present.md.
 	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients, or several with commas")
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")

@@ -30,7 +30,7 @@ import (
 
 // -full tries the customer's rate, and sees stalls of under 1.5 s that the small runs allow. It is off because it takes long and
 // needs a quiet machine. Give it before a release. What else it finds was not measured. See
-// journal/bug-M8-tests-on-a-starved-machine.md.
+// journal/bugs/bug-M8-tests-on-a-starved-machine.md.
 var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one story at a time")
 
 // -node-flags tells the stories of another setting, such as --succession. Those that count on the default then fail.

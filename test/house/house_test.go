@@ -156,7 +156,7 @@ func TestNoFileIsTooLong(t *testing.T) {
 
 func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
 	const index = "journal/README.md"
-	listed := read(t, index) + read(t, "journal/bugs.md")
+	listed := read(t, index) + read(t, "journal/bugs/README.md")
 	for _, name := range files(t, ".md") {
 		if within(name, "journal") && name != index && !strings.Contains(listed, "("+path.Base(name)+")") {
 			t.Errorf("neither %s nor its index of bugs lists %s", index, name)

@@ -1,0 +1,22 @@
+# known-N22: a retired key could still be needed, or still read data
+
+**Found by** [a second reader of encryption](../825-trying-to-break-encryption-and-guests.md), and one case by an independent test's reading.
+
+| case | cause | fix |
+|---|---|---|
+| The old key file is put back during the rewrite, and the bucket ends under a key that no file has. | The files were looked at only before it. | The rewrite stops once the leader's file lacks the key. All nodes are asked again before the old key leaves the head. |
+| A change is taken back during an outage, and lands when the bucket returns. | The amendment waited for the bucket after the nodes had agreed. | An empty amendment waits, and the nodes are asked again. An outage that begins between the two puts still carries the change. |
+| A put that was given up lands after the change. The old key reads that object, and `cairn recover` asks for the key. | A store can land a put at any time. | A recovery does without the key of a chunk that others have replaced. |
+
+No head names such an object, so the leader's sweep deletes it. Until then the old key reads it, as it does any earlier version of an object: no node can stop a put that the store is holding.
+To pass over every chunk that cannot be decrypted would let a wrong key cost data in silence. But a chunk's name gives its writer and its indexes. If readable chunks of that writer or a later one have them all, it can add nothing.
+A late snapshot or index still needs its key, since nothing else may have what it holds.
+
+**Cost.** One more put of the head for each change of key.
+
+**A branch passed for an orphan.** That was known from reading, and shown by a unit test. After a rollback, a recovery that lacked the first branch's key passed over its chunk in silence.
+It now does without the key only of a chunk that was put no earlier than those which take its place. Otherwise it asks for it. [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) has since replaced that rule.
+
+**Tests.** `TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff`, `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` was marked, and `TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces` guards the other side.
+
+`TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate` shows the late snapshot, and is marked.
