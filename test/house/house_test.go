@@ -155,11 +155,11 @@ func TestNoFileIsTooLong(t *testing.T) {
 }
 
 func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
-	const index = "journal/README.md"
-	listed := read(t, index) + read(t, "journal/bugs/README.md")
+	const index, bugs = "journal/README.md", "journal/bugs/README.md"
+	listed := read(t, index) + strings.ReplaceAll(read(t, bugs), "](", "](bugs/")
 	for _, name := range files(t, ".md") {
-		if within(name, "journal") && name != index && !strings.Contains(listed, "("+path.Base(name)+")") {
-			t.Errorf("neither %s nor its index of bugs lists %s", index, name)
+		if page, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(listed, "("+page+")") {
+			t.Errorf("neither %s nor %s lists %s", index, bugs, name)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -21,9 +22,17 @@ const prefix = "/data/"
 // contents is what a client can learn of a store, a line for each fact.
 type contents struct {
 	Compacted, Revision int64
-	BackedUp            int64    `json:",omitempty"` // the last revision that its backup has
-	Present             []string // keys, key leases, users and roles
-	History             []string // every event after Compacted, and the keys as they were then
+	BackedUp            int64     `json:",omitempty"` // the last revision that its backup has
+	Present             []string  // keys, key leases, users and roles
+	History             []string  // every event after Compacted, and the keys as they were then
+	Receipts            []receipt `json:",omitempty"`
+}
+
+// A receipt is root's put of an empty value under a request id.
+type receipt struct {
+	ID       client.ID
+	Key      string
+	Revision int64
 }
 
 func must(t *testing.T, err error) {
@@ -40,6 +49,30 @@ func signIn(t *testing.T, c *cluster.Cluster, user string) *clientv3.Client {
 	must(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
+}
+
+// signInWithIDs returns a client of root that can use request ids.
+func signInWithIDs(t *testing.T, c *cluster.Cluster) *client.Client {
+	t.Helper()
+	root, err := client.New(clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: "root", Context: clustertest.Context(t), Logger: zap.NewNop()})
+	must(t, err)
+	t.Cleanup(func() { root.Close() })
+	return root
+}
+
+// requireRemembered checks that each write is found by its id, and that a repeat of it is not applied again.
+func requireRemembered(t *testing.T, c *cluster.Cluster, receipts []receipt) {
+	t.Helper()
+	ctx, root := clustertest.Context(t), signInWithIDs(t, c)
+	for _, r := range receipts {
+		repeat, err := root.Put(client.WithID(ctx, r.ID), r.Key, "")
+		must(t, err)
+		resolved, err := root.Resolve(ctx, r.ID)
+		must(t, err)
+		if repeat.Header.Revision != r.Revision || resolved != r.Revision {
+			t.Errorf("the write of revision %d was repeated at %d, and resolved to %d", r.Revision, repeat.Header.Revision, resolved)
+		}
+	}
 }
 
 func describeKey(kv *mvccpb.KeyValue) string {

@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -13,6 +15,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
@@ -29,6 +32,9 @@ const v020 = "f87f8f7"
 
 // format11 is the last commit of the release that brought bucket format 11, the backlog, backups and encryption.
 const format11 = "13136ef0"
+
+// v040 is the commit of that release, the last with bucket format 11 and log 4. It gave them optional fields.
+const v040 = "89b83890"
 
 var quickBucket = []string{"--latency", "1ms..5ms"}
 
@@ -56,6 +62,11 @@ var fixtures = []fixture{
 	{name: "format-11-stopped", commit: format11, nodes: 3, backedUp: true},
 	{name: "format-11-backlog", commit: format11, nodes: 3, crashed: true, backlog: true},
 	{name: "format-11-encrypted-backlog", commit: format11, nodes: 3, crashed: true, encrypted: true, backlog: true, backedUp: true},
+	{name: "v0.4.0-stopped", commit: v040, nodes: 3, backedUp: true},
+	{name: "v0.4.0-crashed-alone", commit: v040, nodes: 1, crashed: true},
+	{name: "v0.4.0-imported", commit: v040, nodes: 3, crashed: true, imported: true},
+	{name: "v0.4.0-backlog", commit: v040, nodes: 3, crashed: true, backlog: true, backedUp: true},
+	{name: "v0.4.0-encrypted-backlog", commit: v040, nodes: 3, crashed: true, encrypted: true, backlog: true, backedUp: true},
 }
 
 const (
@@ -141,6 +152,7 @@ func (f fixture) record(t *testing.T) {
 	held.Compacted = write(t, root, 0, 100)
 	_, err = root.Compact(ctx, held.Compacted)
 	must(t, err)
+	held.Receipts = append(held.Receipts, changeAllButKeys(t, c, "early"))
 	end := 600
 	if f.encrypted { // which gzip cannot make smaller
 		end = 150
@@ -159,6 +171,7 @@ func (f fixture) record(t *testing.T) {
 	if f.crashed && f.nodes > 1 {
 		must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: "errors"}))
 	}
+	held.Receipts = append(held.Receipts, changeAllButKeys(t, c, "late"))
 	held.Revision = write(t, root, 600, 630)
 	if f.backlog {
 		held.Revision = write(t, root, 630, 780)
@@ -199,6 +212,45 @@ func addUsers(t *testing.T, client *clientv3.Client) {
 	done(client.RoleGrantPermission(ctx, "reader", prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermRead)))
 	done(client.Grant(ctx, 100*365*24*3600))
 	done(client.AuthEnable(ctx))
+}
+
+// changeAllButKeys makes the entries that write does not: it renews, revokes and abandons key leases, and changes the reader's
+// rights and roles. It returns a write that it made under a request id.
+func changeAllButKeys(t *testing.T, c *cluster.Cluster, name string) receipt {
+	ctx, root := clustertest.Context(t), signInWithIDs(t, c)
+	done := func(_ any, err error) { t.Helper(); must(t, err) }
+	for _, ttl := range []int64{1, 3600} {
+		lease, err := root.Grant(ctx, ttl)
+		must(t, err)
+		done(root.Put(ctx, fmt.Sprint(prefix, name, "/", ttl), "", clientv3.WithLease(lease.ID)))
+		done(root.KeepAliveOnce(ctx, lease.ID))
+		if ttl > 1 {
+			done(root.Revoke(ctx, lease.ID))
+		}
+	}
+	for _, key := range []string{"/kept/" + name, "/revoked/" + name} {
+		done(root.RoleGrantPermission(ctx, "reader", key, "", clientv3.PermissionType(clientv3.PermReadWrite)))
+	}
+	done(root.RoleRevokePermission(ctx, "reader", "/revoked/"+name, ""))
+	done(root.RoleAdd(ctx, name))
+	done(root.RoleGrantPermission(ctx, name, prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermWrite)))
+	done(root.UserGrantRole(ctx, "reader", name))
+	done(root.RoleDelete(ctx, name))
+	done(root.UserAdd(ctx, name, name))
+	done(root.UserDelete(ctx, name))
+	must(t, cluster.Await(ctx, "the end of a key lease", func(ctx context.Context) error {
+		left, err := root.Leases(ctx)
+		if err == nil && len(left.Leases) > 1 {
+			err = errors.New("it is still there")
+		}
+		return err
+	}))
+
+	id, err := root.NewID(ctx)
+	must(t, err)
+	put, err := root.Put(client.WithID(ctx, id), prefix+name, "")
+	must(t, err)
+	return receipt{id, prefix + name, put.Header.Revision}
 }
 
 // write makes puts of small and large values, transactions and deletions, and returns the last revision.

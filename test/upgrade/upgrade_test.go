@@ -50,6 +50,7 @@ func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) 
 				t.Helper()
 				requireSame(t, "the present", readPresent(t, c), want.Present)
 				requireSame(t, "the history", readHistory(t, c, want.Compacted, want.Revision), want.History)
+				requireRemembered(t, c, want.Receipts)
 			}
 			cairn(t, c, append([]string{"verify"}, flags...)...)
 			addNodes(t, c)
