@@ -8,6 +8,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## The main job, and the protocol
 
+- [900](900-the-formats-of-this-round.md) The formats after v0.4.0, designed together
 - [01](01-leader-lease.md) The leader lease: sealing first, one put in doubt, and a permit that expires by itself
 - [02](02-first-version.md) v0.1.0: the first whole system
 - [03](03-the-slowest-writes.md) The slowest 1% of writes: the collector, and the key that thousands watch
