@@ -156,9 +156,9 @@ func TestNoFileIsTooLong(t *testing.T) {
 
 func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
 	const index, bugs = "journal/README.md", "journal/bugs/README.md"
-	listed := read(t, index) + strings.ReplaceAll(read(t, bugs), "](", "](bugs/")
+	listed := read(t, index) + strings.ReplaceAll(read(t, bugs), "](bug-", "](bugs/bug-")
 	for _, name := range files(t, ".md") {
-		if page, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(listed, "("+page+")") {
+		if page, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(listed, page+")") {
 			t.Errorf("neither %s nor %s lists %s", index, bugs, name)
 		}
 	}

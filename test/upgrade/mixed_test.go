@@ -15,20 +15,29 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// These tests are about an operator who does not stop all nodes first, so they need the release itself.
-var buildRelease = sync.OnceValues(func() (string, error) { return cluster.BuildCommit(v020) })
+// These tests are about an operator who does not stop all nodes first, so they need the releases themselves.
+var buildRelease = map[string]func() (string, error){
+	"v0.2.0": sync.OnceValues(func() (string, error) { return cluster.BuildCommit(v020) }),
+	"v0.4.0": sync.OnceValues(func() (string, error) { return cluster.BuildCommit(v040) }),
+}
 
-func startRelease(t *testing.T, nodes int) (c *cluster.Cluster, thisBuild string) {
+// withEachRelease runs a story on a cluster of each release.
+func withEachRelease(t *testing.T, nodes int, story func(t *testing.T, c *cluster.Cluster, thisBuild string)) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	release, err := buildRelease()
-	if errors.Is(err, cluster.ErrNoOlderBuild) {
-		t.Skip(err)
+	for name, build := range buildRelease {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			release, err := build()
+			if errors.Is(err, cluster.ErrNoOlderBuild) {
+				t.Skip(err)
+			}
+			must(t, err)
+			thisBuild, err := cluster.Build()
+			must(t, err)
+			story(t, clustertest.Start(t, cluster.Config{Binary: release, Nodes: nodes, Replicas: nodes, Flags: []string{"--lease", "5s"}, EmulatorFlags: quickBucket}), thisBuild)
+		})
 	}
-	must(t, err)
-	thisBuild, err = cluster.Build()
-	must(t, err)
-	return clustertest.Start(t, cluster.Config{Binary: release, Nodes: nodes, Replicas: nodes, Flags: []string{"--lease", "5s"}, EmulatorFlags: quickBucket}), thisBuild
 }
 
 // keepWriting puts new keys through each node, until the function that it returns is called. That checks that every
@@ -76,7 +85,10 @@ func keepWriting(t *testing.T, c *cluster.Cluster) (requireKept func(at *cluster
 }
 
 func TestUpgradingOneNodeAtATimeUnderLoadLosesNothing(t *testing.T) {
-	c, thisBuild := startRelease(t, 3)
+	withEachRelease(t, 3, upgradeOneNodeAtATime)
+}
+
+func upgradeOneNodeAtATime(t *testing.T, c *cluster.Cluster, thisBuild string) {
 	requireKept := keepWriting(t, c)
 	for _, n := range c.Nodes() {
 		if err := n.Stop(clustertest.Context(t)); err != nil {
@@ -91,7 +103,10 @@ func TestUpgradingOneNodeAtATimeUnderLoadLosesNothing(t *testing.T) {
 }
 
 func TestALeaderOfTheReleaseThatWakesAfterTheUpgradeAnswersNobody(t *testing.T) {
-	c, thisBuild := startRelease(t, 1)
+	withEachRelease(t, 1, wakeTheOldLeader)
+}
+
+func wakeTheOldLeader(t *testing.T, c *cluster.Cluster, thisBuild string) {
 	old := c.Nodes()[0]
 	successor, err := c.NewNode()
 	must(t, err)

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// Format is the version of the head. It stands for the whole bucket's. A head of
-	// recordFormat is read too, and the next takeover replaces it with one of this.
-	Format = 11
-	// recordFormat is the version of all else that is stored in an envelope. A node of v0.2.0 passes over a record
+	// Format is the version of the head. It stands for the whole bucket's.
+	Format = 12
+	// oldestFormat is the oldest that opens in place. The next takeover replaces such a head with one of Format.
+	oldestFormat = 10
+	// identifiedFormat is the first in which a cluster that has had a leader also has an identity.
+	identifiedFormat = 11
+	// recordFormat is the version of all else that is stored in an envelope. A node of an earlier release passes over a record
 	// of any other version, so it would not learn of its successors, and could serve from a head that was put back.
 	recordFormat = 10
 )
@@ -57,8 +60,8 @@ func open(b []byte) (e envelope, err error) {
 	if e.Format == backupFormat {
 		return e, ErrBackup
 	}
-	if e.Format != recordFormat && e.Format != Format {
-		return e, fmt.Errorf("%w %d: this build reads %d and %d. %s", codec.ErrUnknownVersion, e.Format, recordFormat, Format, codec.Migration)
+	if e.Format < oldestFormat || e.Format > Format {
+		return e, fmt.Errorf("%w %d: this build reads %d to %d. %s", codec.ErrUnknownVersion, e.Format, oldestFormat, Format, codec.Migration)
 	}
 	if xxhash.Sum64(e.Body) != e.Checksum {
 		return e, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
@@ -73,7 +76,7 @@ func unwrap(b []byte, v any) error {
 	}
 	body := json.NewDecoder(bytes.NewReader(e.Body))
 	kind := codec.ErrCorrupt
-	if e.Format == Format {
+	if e.Format != recordFormat {
 		// Each head is made from the last, so a field that a later build added would be ignored and then dropped.
 		body.DisallowUnknownFields()
 		kind = fmt.Errorf("%w: a later version of Cairn wrote it, so run that", codec.ErrUnknownVersion)

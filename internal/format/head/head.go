@@ -143,10 +143,10 @@ type Version struct {
 // Encode returns the head's stored form.
 func (h *Head) Encode() []byte { return wrapAs(Format, h) }
 
-// HasFormat reports whether b is a sound head of Format, and not of the one before.
-func HasFormat(b []byte) bool {
+// KnowsIdentities reports whether b is a sound head whose writer would have given the cluster an identity.
+func KnowsIdentities(b []byte) bool {
 	e, err := open(b)
-	return err == nil && e.Format == Format
+	return err == nil && e.Format >= identifiedFormat
 }
 
 // Decode checks and decodes a stored head.

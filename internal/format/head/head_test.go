@@ -41,8 +41,8 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 		want     error
 	}{
 		{`"epoch":2`, `"epoch":3`, codec.ErrCorrupt},
-		{`"format":11`, `"format":9`, codec.ErrUnknownVersion},
-		{`"format":11`, `"format":12`, codec.ErrUnknownVersion},
+		{`"format":12`, `"format":9`, codec.ErrUnknownVersion},
+		{`"format":12`, `"format":13`, codec.ErrUnknownVersion},
 		{`}}`, ``, codec.ErrCorrupt},
 	} {
 		if _, err := Decode(bytes.Replace(h.Encode(), []byte(c.from), []byte(c.to), 1)); !errors.Is(err, c.want) {

@@ -13,7 +13,7 @@ import (
 
 const (
 	magic   = "cairn"
-	version = 11
+	version = 12
 
 	// greetingBytesMax bounds what is read from a peer that is not yet trusted.
 	greetingBytesMax = 4096

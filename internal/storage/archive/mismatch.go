@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -96,7 +95,7 @@ func (a *Archive) CheckLeftovers(ctx context.Context) error {
 			return err
 		}
 		for _, o := range objects[:min(len(objects), 1)] { // one run wrote them all
-			if start, err := a.startOf(ctx, o); err != nil || !bytes.HasPrefix(start, []byte{encryptedVersion}) {
+			if start, err := a.startOf(ctx, o); err != nil || !isEncrypted(start) {
 				return cmp.Or(err, fmt.Errorf("an interrupted run has left objects that are not encrypted, such as %s: empty the prefix first", o.Name))
 			}
 		}

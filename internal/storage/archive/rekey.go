@@ -41,7 +41,7 @@ func (a *Archive) rekeyed(name string, data []byte) (object []byte, sound bool) 
 	keys, starts, unread := a.opts.Keys, []uint64(nil), 0
 	for at := 0; at < len(data); {
 		end, sections := at+sectionBytes(data[at:]), []section(nil)
-		if data[at] == encryptedVersion && end <= len(data) {
+		if isEncrypted(data[at:]) && end <= len(data) {
 			sections, _ = splitSections(keys, name, int64(at), data[at:end])
 		}
 		if sections == nil {
@@ -89,7 +89,7 @@ func (a *Archive) putObject(ctx context.Context, name string, data []byte, condi
 	if bucket.HasGuard(ctx) {
 		ctx = bucket.WithLandmark(ctx, objname.Head)
 	}
-	if a.opts.Keys != nil && bytes.HasPrefix(data, []byte{encryptedVersion}) {
+	if a.opts.Keys != nil && isEncrypted(data) {
 		err = a.putEncrypted(ctx, name, data, condition.Absent)
 	} else {
 		_, err = a.bucket.Put(ctx, name, data, condition)

@@ -30,6 +30,8 @@ const (
 	formatVersion = head.Format
 	// earlierVersion is what all formats through 10 wrote there. The sections are the same.
 	earlierVersion = 4
+	// oldestOwnVersion is the first format that wrote its own number there.
+	oldestOwnVersion = 11
 	// encryptedVersion has a crypt.Ring's piece as its payload. The checksum is outside that, so a wrong key is never taken for damage.
 	encryptedVersion = formatVersion + codec.Encrypted
 
@@ -41,6 +43,11 @@ const (
 	// pieceBytes is how much of a longer section is compressed at a time.
 	pieceBytes = defaultBlockBytes
 )
+
+func isOwnVersion(version byte) bool { return oldestOwnVersion <= version && version <= formatVersion }
+
+// isEncrypted reports whether data begins as an encrypted section does.
+func isEncrypted(data []byte) bool { return len(data) > 0 && isOwnVersion(data[0]-codec.Encrypted) }
 
 // A section is the payload of one whose checksum has passed, decrypted.
 type section []byte
@@ -172,9 +179,9 @@ func splitSections(keys *crypt.Ring, name string, offset int64, data []byte) ([]
 		}
 		payload, err := body[sectionHeaderBytes:], error(nil)
 		switch {
-		case body[0] == encryptedVersion:
+		case isEncrypted(body):
 			payload, err = keys.Decrypt(payload, sectionPlace(name, at))
-		case body[0] != formatVersion && body[0] != earlierVersion:
+		case !isOwnVersion(body[0]) && body[0] != earlierVersion:
 			err = fmt.Errorf("%w %d: this build reads %d", codec.ErrUnknownVersion, body[0], formatVersion)
 		case keys != nil:
 			err = crypt.ErrNotEncrypted

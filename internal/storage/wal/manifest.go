@@ -12,7 +12,9 @@ import (
 
 const (
 	magic   = "cairnwal"
-	version = 4
+	version = 5
+	// oldestVersion has the same files. Its entries lack what later ones may hold.
+	oldestVersion = 4
 	// encryptedVersion adds the directory's key, under which the batches' payloads are.
 	encryptedVersion = version + codec.Encrypted
 
@@ -80,6 +82,8 @@ func cutChecksum(file []byte) ([]byte, error) {
 	return file[:n], nil
 }
 
+func isReadable(v uint64) bool { return oldestVersion <= v && v <= version }
+
 func decodeManifest(file []byte) (manifest, error) {
 	// The checksum goes first, so that damage never passes for a newer version.
 	b, err := cutChecksum(file)
@@ -91,10 +95,10 @@ func decodeManifest(file []byte) (manifest, error) {
 		r.Fail("not a log's manifest")
 	}
 	var wrappedKey []byte
-	if v := r.Uvarint(); v == encryptedVersion {
+	if v := r.Uvarint(); isReadable(v - codec.Encrypted) {
 		wrappedKey = r.Bytes()
-	} else if r.Err() == nil && v != version {
-		return manifest{}, fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, v, version, codec.Migration)
+	} else if r.Err() == nil && !isReadable(v) {
+		return manifest{}, fmt.Errorf("%w %d: this build reads %d to %d. %s", codec.ErrUnknownVersion, v, oldestVersion, version, codec.Migration)
 	}
 	m := manifest{wrappedKey: wrappedKey, node: string(r.Bytes()), base: entry.ReadPosition(&r)}
 	m.cluster, m.first, m.next, m.counter, m.witnesses = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()

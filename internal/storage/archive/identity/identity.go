@@ -188,7 +188,7 @@ func getHead(ctx context.Context, a *archive.Archive) (h head.Head, hadIdentity 
 	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, codec.ErrCorrupt) {
 		err = nil
 	}
-	return h, h.Holder != head.Member{} && head.HasFormat(data), err
+	return h, h.Holder != head.Member{} && head.KnowsIdentities(data), err
 }
 
 func getIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (s storedIdentity, err error) {
