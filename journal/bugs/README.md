@@ -529,3 +529,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [seeds-1, seeds-2](bug-seeds-1-two-seeds-that-fail.md) Two seeds of the simulation fail (open)
 - [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision (open)
 - [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign` (open)
+- [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met

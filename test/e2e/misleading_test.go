@@ -120,6 +120,28 @@ func TestNoNodeIsReadyUntilTheBucketHasTheWritesOfAShortOutage(t *testing.T) {
 	drainSlowly(t, false, "--flush-interval", "20s", "--lease", "2m")
 }
 
+func TestALeaderIsNotReadyUntilTheBucketHasTheWritesOfAnOutageThatOnlyItsFollowersMet(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--flush-interval", "1h", "--lease", "2m"}})
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	for _, n := range c.Others(leader) {
+		must(t, c.Emulator().SetClient(ctx, n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	}
+	awaitUnready(t, leader, "no other node could take over")
+	put, err := clustertest.Client(t, leader.ClientAddress).Put(ctx, "key", "")
+	must(t, err)
+	awaitUnready(t, leader, "no other node could take over")
+	for _, n := range c.Others(leader) {
+		must(t, c.Emulator().ResetClient(ctx, n.Name))
+	}
+	must(t, leader.AwaitReady(ctx))
+	h, err := c.Head(ctx)
+	if must(t, err); h.Tip.Revision < put.Header.Revision {
+		t.Errorf("the leader is ready with the bucket at revision %d of %d", h.Tip.Revision, put.Header.Revision)
+	}
+}
+
 func TestNoNodeThatStartsAfterAnOutageIsReadyUntilTheBucketHasItsWrites(t *testing.T) {
 	t.Parallel()
 	drainSlowly(t, true)

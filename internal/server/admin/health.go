@@ -180,6 +180,7 @@ func (v *nodeState) backlogProblem() Problem {
 		return ofBacklog.problem(Stopped, "writes wait until the bucket has taken some of the backlog, which has reached --backlog-bytes")
 	case v.Leading && v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
 		return ofBacklog.problem(Unsafe, "confirmed writes are not reaching the bucket")
+	case v.onlyFollowersSeeOutage(): // followersProblem says more, and this node's own puts may be landing
 	case v.Leading && v.Head.Tip.Index < v.owed: // only whole chunks are spilled, so roomProblem may not know
 		return ofBacklog.problem(Unsafe, bucketOwes)
 	}
@@ -187,7 +188,13 @@ func (v *nodeState) backlogProblem() Problem {
 }
 
 // outageLasts reports whether what is confirmed now may be kept from the bucket.
-func (v *nodeState) outageLasts() bool {
+// An idle leader seldom puts anything, so its followers may be the only ones to meet an outage.
+func (v *nodeState) outageLasts() bool { return v.seesOutage() || v.followersProblem().Level > 0 }
+
+func (v *nodeState) onlyFollowersSeeOutage() bool { return v.outageLasts() && !v.seesOutage() }
+
+// seesOutage goes by this node's own requests, and by its leader's.
+func (v *nodeState) seesOutage() bool {
 	return v.leaseProblem().Level > 0 || max(v.leaderProblem().Level, v.bucket.Level) >= Unsafe || v.BucketFailing && v.bucket.Level > 0
 }
 
