@@ -168,6 +168,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Faults
 
+- [901](901-one-build-for-the-planted-mistakes.md) One build for the planted mistakes
 - [60](60-judging-a-run.md) Judging a fault run by the bucket's history
 - [61](61-do-the-stories-have-teeth.md) Do the fault stories have teeth?
 - [62](62-real-processes.md) Faults for real processes, without root

@@ -1,17 +1,5 @@
 package sim
 
-import (
-	"cmp"
-	"encoding/json"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
-	"testing"
-)
-
 // A mistake is a bug that is put into the shipped source on purpose, through the
 // compiler's overlay, to show that the simulation would catch it.
 type mistake struct {
@@ -455,62 +443,4 @@ var mistakes = []mistake{
 		{"replication/protocol/upload.go", " && !u.collided", ""}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
 		{"replication/protocol/stepdown.go", "l.cancelUploads()", ""}}},
-}
-
-// This needs no build, so that a short run notices a mistake that has gone stale.
-func TestEachMistakeStillApplies(t *testing.T) {
-	for _, m := range mistakes {
-		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
-	}
-}
-
-func TestEachMistakeIsCaught(t *testing.T) {
-	if hurried() {
-		t.Skip("it builds the simulation once for each mistake")
-	}
-	verdict := regexp.MustCompile(`(?m)_test\.go:\d+: ((seed \d+: )?at .*)$`)
-	for _, m := range mistakes {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			args := []string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, m.edits), "."}
-			if m.story != "" {
-				args = append(args, "-run", m.story)
-			} else {
-				args = append(args, "-run", cmp.Or(m.search, "TestSeeds"), "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds))
-			}
-			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
-			caught := verdict.FindSubmatch(output)
-			if caught == nil {
-				t.Fatalf("not caught:\n%s", output)
-			}
-			t.Logf("%s", caught[1])
-		})
-	}
-}
-
-// writeOverlay returns the path of a file for go's -overlay flag.
-func writeOverlay(t *testing.T, edits []edit) string {
-	t.Helper()
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range edits {
-		original, err := filepath.Abs(filepath.Join("..", "..", "internal", e.file))
-		must(err)
-		source, err := os.ReadFile(cmp.Or(replace[original], original))
-		must(err)
-		if n := strings.Count(string(source), e.old); n != 1 {
-			t.Fatalf("%s has %q %d times: bring this mistake up to date", e.file, e.old, n)
-		}
-		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
-		must(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	must(err)
-	path := filepath.Join(dir, "overlay.json")
-	must(os.WriteFile(path, overlay, 0o600))
-	return path
 }
