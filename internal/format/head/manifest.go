@@ -32,6 +32,9 @@ type Manifest struct {
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
 	Chunks []Chunk `json:"chunks,omitempty"`
+	// TailFoldered says that every chunk which could follow Tip is Foldered. It holds
+	// from when a leader that uses folders has flushed an entry of its own epoch.
+	TailFoldered bool `json:"tail_foldered,omitempty"`
 	// Encryption is the keys that the objects may be under, if they are encrypted. New ones are under the first.
 	Encryption []KeyID `json:"encryption,omitempty"`
 }
@@ -71,6 +74,8 @@ type Chunk struct {
 	// Omitted is a hash of which previous values its writer did not have at hand, or 0
 	// if it had all. It is part of the name, so one name never stands for two objects.
 	Omitted uint64 `json:"omitted,string,omitempty"`
+	// Foldered says that its object is in the folder of its thousand entries. Formats 10 and 11 had no such folders.
+	Foldered bool `json:"foldered,omitempty"`
 	// Inline, if not empty, is the whole object, which the bucket may lack until
 	// the chunk moves to an index. One put thus both stores and names a few writes.
 	Inline Inline `json:"inline,omitempty"`
@@ -194,6 +199,7 @@ func (m Manifest) Extend(run []Chunk) Manifest {
 			panic(fmt.Sprintf("head: chunk after %v does not follow the tip %v", c.After, m.Tip))
 		}
 		m.Tip = c.Last
+		m.TailFoldered = m.TailFoldered || c.Foldered && c.Last.Epoch == c.Epoch
 	}
 	m.Chunks = slices.Concat(m.Chunks, run)
 	return m

@@ -151,7 +151,7 @@ func (v Auditor) explainGap(ctx context.Context, gap head.Chunk) (found []*Damag
 	next := gap.After.Index + 1
 	missingBefore := func(end entry.Index) {
 		if next < end {
-			found = append(found, &DamageError{fmt.Sprintf("%s%016d-*", prefix, next), fmt.Errorf("the chunks of entries %d to %d are missing, and no index has their names", next, end-1)})
+			found = append(found, &DamageError{objname.ChunksFrom(gap.Cluster, next), fmt.Errorf("the chunks of entries %d to %d are missing, and no index has their names", next, end-1)})
 		}
 	}
 	for _, o := range listed {

@@ -123,6 +123,7 @@ func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
 	if len(essential) > objectsPerRound && digits > 1 { // then ten more requests save a hundred pages
 		digits--
 	}
+	digits = max(digits, len(strconv.Itoa(objname.FolderEntries-1))) // the name of a folder has no more
 	for unit, n := entry.Index(math.Pow10(digits)), oldest.First; n/unit <= newest.First/unit; n += unit {
 		name := fmt.Sprintf("%s%016d", objname.Folder(objname.ChunksPrefix, h.Cluster), n)
 		prefixes = append(prefixes, name[:len(name)-digits])

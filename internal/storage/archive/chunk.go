@@ -38,10 +38,15 @@ const (
 	versionBytesUsual = 24
 )
 
-// packChunk builds a chunk's object, and returns its footer, decoded.
+// packChunk builds a new chunk's object, and returns its footer, decoded. The backlog on a node's disk has no folders.
 func (p *packer) packChunk(ring *crypt.Ring, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
-	last := records[len(records)-1]
-	l := layout{Chunk: head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall, Omitted: omitted(records)}}
+	return p.packLike(ring, head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Foldered: epoch != spillEpoch}, records, blockBytes)
+}
+
+// packLike is packChunk for a chunk that has the cluster, writer, start and folder of another.
+func (p *packer) packLike(ring *crypt.Ring, c head.Chunk, records []entry.Record, blockBytes int) *table {
+	after, last := c.After, records[len(records)-1]
+	l := layout{Chunk: head.Chunk{Cluster: c.Cluster, Epoch: c.Epoch, Foldered: c.Foldered, After: after, Last: last.Position, Wall: last.Wall, Omitted: omitted(records)}}
 	for _, r := range records {
 		if !r.Follows(after) {
 			panic(fmt.Sprintf("archive: entry %v does not follow %v in a chunk", r.Position, after))

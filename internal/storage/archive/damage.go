@@ -226,11 +226,14 @@ func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (
 	return c, keys, err
 }
 
-// List is the bucket's, with retries.
+// List is the bucket's, with retries. Chunks come in the order of their entries.
 func (a *Archive) List(ctx context.Context, prefix string) (listed []bucket.Object, err error) {
 	err = a.Retry(ctx, func() error {
 		listed, err = a.bucket.List(ctx, prefix)
 		return err
 	})
+	if strings.HasPrefix(prefix, objname.ChunksPrefix) {
+		slices.SortFunc(listed, func(x, y bucket.Object) int { return objname.CompareChunks(x.Name, y.Name) })
+	}
 	return listed, err
 }

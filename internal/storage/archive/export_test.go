@@ -92,3 +92,10 @@ func (a *Archive) ListEncrypted(ctx context.Context, cluster uint64) ([]bucket.O
 func (a *Archive) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	return a.putObject(ctx, name, data, bucket.Condition{Absent: true})
 }
+
+// PackFlat makes a chunk as formats 10 and 11 did.
+func (a *Archive) PackFlat(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, []byte) {
+	var p packer
+	c := p.packLike(a.opts.Keys, head.Chunk{Cluster: cluster, Epoch: epoch, After: after}, records, a.opts.BlockBytes).chunks[0].Chunk
+	return c, p.object
+}

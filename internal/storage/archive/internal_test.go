@@ -113,7 +113,7 @@ func TestANarrowListingCoversEveryEssentialChunk(t *testing.T) {
 	for _, span := range [][2]entry.Index{{1, 1}, {9, 10}, {1, 1200}, {990, 1010}, {99_995, 100_004}, {199, 298}, {199, 299}} {
 		var chunks []expected
 		for first := span[0]; first <= span[1]; first++ {
-			chunks = append(chunks, expected{object: chunkObject(head.Chunk{After: entry.Position{Index: first - 1}, Last: entry.Position{Index: first}})})
+			chunks = append(chunks, expected{object: chunkObject(head.Chunk{After: entry.Position{Index: first - 1}, Last: entry.Position{Index: first}, Foldered: first%2 == 0})})
 		}
 		prefixes := essentialPrefixes(head.Head{}, chunks)
 		for _, c := range chunks {

@@ -25,7 +25,7 @@ func ListedChunk(c head.Chunk) Listed {
 	return Listed{bucket.Object{Name: objname.Chunk(c), Bytes: c.Bytes}, c.After.Index, c.Last.Index}
 }
 
-// ListChunks returns all of a cluster's, in the order of their names.
+// ListChunks returns all of a cluster's, in the order of their entries.
 func (a *Archive) ListChunks(ctx context.Context, cluster uint64) ([]Listed, error) {
 	return a.listRanges(ctx, objname.Folder(objname.ChunksPrefix, cluster))
 }

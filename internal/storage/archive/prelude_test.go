@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -169,8 +168,7 @@ func TestVerifyNamesEachDamagedObjectOfAPrelude(t *testing.T) {
 	}
 	for _, c := range gaps { // whose names nothing else has
 		l.Replace(objname.Chunk(c), nil)
-		first, _, _ := strings.Cut(objname.Chunk(c), "-")
-		want = append(want, first+"-*")
+		want = append(want, objname.ChunksFrom(c.Cluster, c.After.Index+1))
 	}
 	var got []string
 	for _, damage := range Must(verify.Archive(l.Ctx, l.Reader())).Damaged {

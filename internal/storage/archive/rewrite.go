@@ -31,7 +31,7 @@ func (a *Archive) CachedChunk(c head.Chunk) []byte {
 // they have other previous values loaded than c's writer had.
 func (a *Archive) RepackChunk(c head.Chunk, records []entry.Record) []byte {
 	var p packer
-	if p.packChunk(a.opts.Keys, c.Cluster, c.Epoch, c.After, records, a.opts.BlockBytes).chunks[0].Chunk != c {
+	if p.packLike(a.opts.Keys, c, records, a.opts.BlockBytes).chunks[0].Chunk != c {
 		return nil
 	}
 	return p.object

@@ -139,7 +139,7 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 // footer tell that, and its checksums cover the name. But nothing has to be decompressed.
 func (p *packer) relabelChunk(ring *crypt.Ring, epoch entry.Epoch, body []section, footer *table) *table {
 	l := footer.chunks[0]
-	l.Epoch = epoch
+	l.Epoch, l.Foldered = epoch, true
 	p.begin(ring, objname.Chunk(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
 	for _, s := range body {
 		p.object = appendPacked(ring, p.object, p.name, s)

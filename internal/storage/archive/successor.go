@@ -27,15 +27,16 @@ func (a *Archive) TraceSuccessor(ctx context.Context, h *head.Head, thousands []
 
 // successorsChunk returns the chunk that ends in that entry, or the zero Chunk.
 func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands []entry.Index) (head.Chunk, error) {
-	first := h.Tip.Index + 1
-	var prefixes []string
-	for _, n := range thousands {
-		prefixes = append(prefixes, thousandPrefix(h.Cluster, first/1000+n))
+	if len(thousands) == 0 {
+		listed, err := a.listNext(ctx, h)
+		if err != nil {
+			return head.Chunk{}, err
+		}
+		return a.successorAmong(ctx, h, listed)
 	}
-	if prefixes == nil {
-		prefixes = []string{nextPrefix(h)}
-	}
-	lists, err := collect(ctx, a, prefixes, a.List)
+	lists, err := collect(ctx, a, thousands, func(ctx context.Context, n entry.Index) ([]bucket.Object, error) {
+		return a.List(ctx, thousandPrefix(h, thousandAfter(h.Tip.Index)+n))
+	})
 	if err != nil {
 		return head.Chunk{}, err
 	}
@@ -63,14 +64,29 @@ func (a *Archive) successorAmong(ctx context.Context, h *head.Head, listed []buc
 	return a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return madeSince(c, c.After) })
 }
 
-// nextPrefix is that of the chunks which begin just after h's tip.
-func nextPrefix(h *head.Head) string {
-	return fmt.Sprintf("%s%016d-", objname.Folder(objname.ChunksPrefix, h.Cluster), h.Tip.Index+1)
+// listNext returns the chunks that begin just after h's tip.
+func (a *Archive) listNext(ctx context.Context, h *head.Head) ([]bucket.Object, error) {
+	first, prefix := h.Tip.Index+1, thousandPrefix(h, thousandAfter(h.Tip.Index))
+	if h.TailFoldered {
+		prefix = fmt.Sprintf("%s%016d-", prefix, first)
+	}
+	listed, err := a.List(ctx, prefix)
+	return slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := objname.Parse(o.Name)
+		return l.First != first
+	}), err
 }
 
-// thousandPrefix is that of the chunks which begin in the nth thousand of entries.
-func thousandPrefix(cluster uint64, n entry.Index) string {
-	return fmt.Sprintf("%s%013d", objname.Folder(objname.ChunksPrefix, cluster), n)
+// thousandAfter returns which thousand of entries has the one after index.
+func thousandAfter(index entry.Index) entry.Index { return (index + 1) / objname.FolderEntries }
+
+// thousandPrefix is that of the chunks beyond h's tip which begin in the nth thousand of entries.
+// While some may be outside the folder, a store that lists only whole folders has to list all the chunks.
+func thousandPrefix(h *head.Head, n entry.Index) string {
+	if h.TailFoldered {
+		return objname.Thousand(h.Cluster, n) + "/"
+	}
+	return objname.Thousand(h.Cluster, n)
 }
 
 // findLaterChunk returns the first sound chunk beyond h's tip which a later epoch wrote and which is wanted, or the zero Chunk.

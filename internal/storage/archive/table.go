@@ -76,11 +76,18 @@ func (l *layout) block(i int) Block {
 	return Block{Chunk: l.Chunk, After: start.revision, Last: end.revision, Offset: start.offset, Bytes: end.offset - start.offset}
 }
 
+// folderedBit is stored in the number that holds Omitted, which never reaches it.
+const folderedBit = 1 << 63
+
 // append leaves out After, which the run before supplies, and Bytes, which a
 // chunk's own footer cannot know.
 func (l *layout) append(b []byte) []byte {
+	naming := l.Omitted
+	if l.Foldered {
+		naming |= folderedBit
+	}
 	b = entry.AppendPosition(b, l.Last)
-	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, l.KeysWeight, int64(l.Omitted), int64(len(l.blocks)))
+	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, l.KeysWeight, int64(naming), int64(len(l.blocks)))
 	for i := range l.blocks {
 		block := l.block(i)
 		b = appendNumbers(b, block.Last-block.After, block.Bytes)
@@ -99,8 +106,9 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 		Summary:    int64(r.Uvarint()),
 		Footer:     int64(r.Uvarint()),
 		KeysWeight: int64(r.Uvarint()),
-		Omitted:    r.Uvarint(),
 	}}
+	naming := r.Uvarint()
+	l.Omitted, l.Foldered = naming&^folderedBit, naming&folderedBit != 0
 	l.blocks = make([]blockEnd, r.Count())
 	end := blockEnd{revision: after.Revision}
 	for i := range l.blocks {

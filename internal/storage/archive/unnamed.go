@@ -20,7 +20,7 @@ import (
 // TraceNext is TraceSuccessor for the chunk after the tip. If it finds no successor, it returns the chunks that begin there.
 func (a *Archive) TraceNext(ctx context.Context, h *head.Head) (entry.Position, []bucket.Object, error) {
 	ctx = withoutRetries(ctx)
-	listed, err := a.List(ctx, nextPrefix(h))
+	listed, err := a.listNext(ctx, h)
 	if err != nil {
 		return entry.Position{}, nil, err
 	}
@@ -33,7 +33,7 @@ func (a *Archive) TraceNext(ctx context.Context, h *head.Head) (entry.Position, 
 // TraceTail is TraceSuccessor for the tip's own thousand. It also returns the chunks that reach beyond an index,
 // and that no later epoch wrote than h spans. The latest writer's come first.
 func (a *Archive) TraceTail(ctx context.Context, h *head.Head, beyond entry.Index) (entry.Position, []bucket.Object, error) {
-	listed, err := a.List(withoutRetries(ctx), thousandPrefix(h.Cluster, (h.Tip.Index+1)/1000))
+	listed, err := a.List(withoutRetries(ctx), thousandPrefix(h, thousandAfter(h.Tip.Index)))
 	if err != nil {
 		return entry.Position{}, nil, err
 	}
@@ -47,10 +47,10 @@ func (a *Archive) TraceTail(ctx context.Context, h *head.Head, beyond entry.Inde
 
 // listTail goes on from that listing to the thousand after the index, and to that after each chunk.
 func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index, listed []bucket.Object) (chunks []bucket.Object, err error) {
-	thousands := slices.Compact([]entry.Index{(h.Tip.Index + 1) / 1000, (beyond + 1) / 1000})
+	thousands := slices.Compact([]entry.Index{thousandAfter(h.Tip.Index), thousandAfter(beyond)})
 	for i := 0; i < len(thousands); i++ {
 		if i > 0 {
-			if listed, err = a.List(ctx, thousandPrefix(h.Cluster, thousands[i])); err != nil {
+			if listed, err = a.List(ctx, thousandPrefix(h, thousands[i])); err != nil {
 				return nil, err
 			}
 		}
@@ -62,7 +62,7 @@ func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index
 			if l.Last > beyond {
 				chunks = append(chunks, o)
 			}
-			if next := (l.Last + 1) / 1000; !slices.Contains(thousands, next) {
+			if next := thousandAfter(l.Last); !slices.Contains(thousands, next) {
 				thousands = append(thousands, next)
 			}
 		}
@@ -70,7 +70,7 @@ func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index
 	slices.SortFunc(chunks, func(x, y bucket.Object) int {
 		lx, _ := objname.Parse(x.Name)
 		ly, _ := objname.Parse(y.Name)
-		return cmp.Or(cmp.Compare(ly.Writer, lx.Writer), cmp.Compare(x.Name, y.Name))
+		return cmp.Or(cmp.Compare(ly.Writer, lx.Writer), objname.CompareChunks(x.Name, y.Name))
 	})
 	return chunks, nil
 }

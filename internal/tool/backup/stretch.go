@@ -168,7 +168,7 @@ func (b *Backup) lossAfter(end entry.Position) error {
 		where = fmt.Sprint("after revision ", end.Revision)
 	}
 	return &archive.DamageError{
-		Object: fmt.Sprintf("%s%s%016d-*", dataPrefix, objname.Folder(objname.ChunksPrefix, b.Cluster), end.Index+1),
+		Object: dataPrefix + objname.ChunksFrom(b.Cluster, end.Index+1),
 		Err:    fmt.Errorf("it is missing or unreadable, or else a snapshot's object under %s is: the backup lacks what it once had %s", finishedPrefix, where),
 	}
 }

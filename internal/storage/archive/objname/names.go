@@ -2,7 +2,9 @@
 package objname
 
 import (
+	"cmp"
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -38,9 +40,33 @@ func Range(first entry.Index, last entry.Position, writer entry.Epoch) string {
 	return fmt.Sprintf("%016d-%016d.%016x.e%d", first, last.Index, uint64(last.Checksum), writer)
 }
 
+// FolderEntries is how many entries share a folder of chunks. A chunk is in that of its first entry, so one
+// page of a listing holds a folder. That bounds a takeover's listings on a store that lists only whole folders.
+const FolderEntries = 1000
+
+// Thousand returns what the names of the chunks that begin in the nth thousand of
+// entries begin with, whether they are in its folder or not. With a slash it is that folder.
+func Thousand(cluster uint64, n entry.Index) string {
+	return fmt.Sprintf("%s%013d", Folder(ChunksPrefix, cluster), n)
+}
+
+// ChunksFrom returns a pattern, for people, of the names of the chunks that begin with an entry. Its first star stands for any folder.
+func ChunksFrom(cluster uint64, first entry.Index) string {
+	return fmt.Sprintf("%s*%016d-*", Folder(ChunksPrefix, cluster), first)
+}
+
+// CompareChunks orders the names of one cluster's chunks by their entries, whichever are in folders.
+func CompareChunks(x, y string) int {
+	return cmp.Or(strings.Compare(path.Base(x), path.Base(y)), strings.Compare(x, y))
+}
+
 // Chunk returns the name of c's object.
 func Chunk(c head.Chunk) string {
-	name := Folder(ChunksPrefix, c.Cluster) + Range(c.After.Index+1, c.Last, c.Epoch)
+	first, folder := c.After.Index+1, Folder(ChunksPrefix, c.Cluster)
+	if c.Foldered {
+		folder = Thousand(c.Cluster, first/FolderEntries) + "/"
+	}
+	name := folder + Range(first, c.Last, c.Epoch)
 	if c.Omitted != 0 {
 		return fmt.Sprintf("%s.%d", name, c.Omitted)
 	}
@@ -110,7 +136,7 @@ func (l Parsed) WithoutSerial() Parsed {
 }
 
 // Pattern matches the name of a chunk, an index, or an object of a snapshot.
-var Pattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/salvage|/outline|/progress\.\d+|/\d+)?)?$`)
+var Pattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(?:\d{13,16}/)?(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/salvage|/outline|/progress\.\d+|/\d+)?)?$`)
 
 // Parse reports false for a name that Cairn did not make.
 func Parse(name string) (Parsed, bool) {

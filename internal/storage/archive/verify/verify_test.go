@@ -3,6 +3,7 @@ package verify_test
 import (
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -16,7 +17,10 @@ func TestVerifyGivesAPatternForAChunkThatIsLostWithItsIndex(t *testing.T) {
 	name := objname.Chunk(Must(l.Archive.AllChunks(l.Ctx, l.Latest.Manifest))[1])
 	l.Replace(name, nil)
 	l.Replace(objname.Index(l.Latest.Index), nil)
-	if report := Must(Archive(l.Ctx, l.Reader())); !slices.ContainsFunc(report.Damaged, func(d *archive.DamageError) bool { return Must(path.Match(d.Object, name)) }) {
+	if report := Must(Archive(l.Ctx, l.Reader())); !slices.ContainsFunc(report.Damaged, func(d *archive.DamageError) bool {
+		// The pattern's stars match slashes too, as those of the clouds' tools do.
+		return Must(path.Match(strings.ReplaceAll(d.Object, "/", "_"), strings.ReplaceAll(name, "/", "_")))
+	}) {
 		t.Errorf("nothing matches %s among %v", name, report.Damaged)
 	}
 }
