@@ -49,7 +49,7 @@ func init() {
 		mistake{name: "a record is given up before a read is allowed again", story: "TestOneOfThreeVotersTakesOverAtOneRead", edits: []edit{
 			{"storage/archive/roster/records.go", "recordRounds = 4", "recordRounds = 1"}}},
 		mistake{name: "only the chunk after the tip is looked at", story: "TestAStandbyThatWasAwayFindsASuccessor", edits: []edit{
-			{"storage/archive/successor.go", "if prefixes == nil {", "if true {"}}},
+			{"storage/archive/successor.go", "if len(thousands) == 0 {", "if true {"}}},
 		mistake{name: "an entry of a winner's own epoch is no trace", story: "TestASecondWinnerConfirmsNothingThoughTheFirstOnesRecords", edits: []edit{
 			{traces, "made.Epoch == m.unopenedEpoch()", "false"}}},
 		mistake{name: "a winner looks only for later epochs than its own", story: "TestVotersThatWereCutOffDoNotServeInAnEpoch", edits: []edit{

@@ -209,7 +209,8 @@ func TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks(t *testing.T) {
 
 func TestAStandbyThatWasAwayFindsASuccessorWhoseFirstChunkWasLostWithTheHead(t *testing.T) {
 	hideFromStandby(t, func(w *world, leader, other *node) {
-		first := fmt.Sprintf("%s%016d-", objname.Folder(objname.ChunksPrefix, w.head.Cluster), w.head.Tip.Index+1)
+		next := w.head.Tip.Index + 1
+		first := fmt.Sprintf("%s/%016d-", objname.Thousand(w.head.Cluster, next/objname.FolderEntries), next)
 		succeed(w, leader, other)
 		listed, _ := w.objects.List(context.Background(), first)
 		w.expect(len(listed) == 1 && w.objects.Delete(context.Background(), listed[0].Name) == nil, "its first chunk is deleted")
