@@ -370,6 +370,8 @@ Each is true of the commits that it names.
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
 - [406](406-blocks-of-revisions.md) Blocks of revisions
 
+- [955](955-profiles-of-real-stores.md) Profiles of real stores
+
 ## Bugs
 
 They have [their own index](bugs/README.md).

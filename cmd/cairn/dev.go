@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/tool/dev"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
 )
 
 func devCommand() *cobra.Command {
@@ -29,6 +30,7 @@ func devCommand() *cobra.Command {
 	flags.IntVar(&config.Nodes, "nodes", 3, "number of nodes")
 	flags.StringVar(&config.Dir, "dir", ".cairn", "directory for the bucket, the nodes' data and the logs")
 	flags.IntVar(&config.Port, "port", 2379, "the first node's client port; all other ports are counted from it")
+	flags.TextVar(&config.BucketProfile, emulator.ProfileFlag, config.BucketProfile, emulator.ProfileUsage)
 	flags.Var((*keyPath)(&config.EncryptionKeyFile), keyFlagName, keyFlagUsage)
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 
 func emulatorCommand() *cobra.Command {
 	var address, dir string
+	var profile emulator.Profile
 	settings := emulator.Defaults()
 	cmd := &cobra.Command{
 		Use:   "emulator",
@@ -19,6 +20,11 @@ func emulatorCommand() *cobra.Command {
 			"It accepts any credentials. docs/reference/emulator.md shows how to inject faults while it runs.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if profile != "" {
+				link := settings.BytesPerSecond
+				settings = profile.Settings()
+				settings.BytesPerSecond = link
+			}
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return err
@@ -40,5 +46,8 @@ func emulatorCommand() *cobra.Command {
 	// A limit shows how a cluster fares on a narrow link to its bucket. It is off because it would slow every other use. Give it to
 	// try such a link. It gains no speed, so there is no figure. See journal/115-a-slow-link-to-the-bucket.md.
 	flags.IntVar(&settings.BytesPerSecond, "bytes-per-second", 0, "speed of a link that all requests share, in each direction, or 0 for no limit")
+	flags.TextVar(&profile, emulator.ProfileFlag, profile, emulator.ProfileUsage)
+	cmd.MarkFlagsMutuallyExclusive(emulator.ProfileFlag, "latency")
+	cmd.MarkFlagsMutuallyExclusive(emulator.ProfileFlag, "failure-rate")
 	return cmd
 }

@@ -36,6 +36,11 @@ var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, o
 // -node-flags tells the stories of another setting, such as --succession. Those that count on the default then fail.
 var nodeFlags = flag.String("node-flags", "", "more flags for every node")
 
+// -bucket-profile tells the stories that have the usual load on a store like a real one. Their limits stay as they are.
+var bucketProfile emulator.Profile
+
+func init() { flag.TextVar(&bucketProfile, emulator.ProfileFlag, bucketProfile, emulator.ProfileUsage) }
+
 // storiesAtOnce is the default -parallel on a big machine. All their clients
 // share this process, which under the race detector starves with many more.
 const storiesAtOnce = 8
@@ -111,7 +116,8 @@ func begin(t *testing.T, s setup) *trial {
 	if !s.evenIfShort {
 		clustertest.SkipIfShort(t)
 	}
-	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Zones: s.zones, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
+	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Zones: s.zones, Flags: flags, Proxies: true, Binary: s.binary,
+		EmulatorFlags: bucketProfile.Args()}, s.diskBytes)
 	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
 
@@ -217,10 +223,10 @@ func (tr *trial) mend() {
 	tr.must(tr.cluster.AwaitReady(tr.patience()))
 }
 
-// setBucket makes the emulator depart from its defaults, for some nodes or else for all.
+// setBucket makes the emulator depart from its profile, for some nodes or else for all.
 func (tr *trial) setBucket(change func(*emulator.Settings), nodes ...*cluster.Node) {
 	tr.Helper()
-	settings := emulator.Defaults()
+	settings := bucketProfile.Settings()
 	change(&settings)
 	if len(nodes) == 0 {
 		tr.must(tr.cluster.Emulator().Set(tr.patience(), settings))

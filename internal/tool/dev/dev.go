@@ -36,6 +36,8 @@ type Config struct {
 	// Port is the first node's client port. Its peer and HTTP ports follow, each
 	// further node's are 10 higher, and the emulator's is the one below.
 	Port int
+	// BucketProfile is the store that the emulator imitates, or empty for its defaults.
+	BucketProfile emulator.Profile
 	// EncryptionKeyFile may be empty.
 	EncryptionKeyFile string
 	// Out is told what a person needs to know.
@@ -97,7 +99,7 @@ func plan(config Config) *cluster {
 	c.bucketURL = fmt.Sprintf("s3://%s/dev?endpoint=http://%s", emulator.Bucket, store)
 	c.bucket = &child{
 		name:     "emulator",
-		args:     []string{"emulator", "--listen", store, "--dir", filepath.Join(c.Dir, "emulator")},
+		args:     append([]string{"emulator", "--listen", store, "--dir", filepath.Join(c.Dir, "emulator")}, c.BucketProfile.Args()...),
 		readyURL: "http://" + store + "/_control/settings",
 	}
 	for i := range c.Nodes {

@@ -9,16 +9,16 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A profile is Settings in force.
-type profile struct {
+// A regime is Settings in force.
+type regime struct {
 	Settings
 	reads, writes *rate.Limiter
 	up, down      *rate.Limiter // of bytes
 	replaced      chan struct{} // closed when it no longer is in force
 }
 
-func newProfile(s Settings) *profile {
-	return &profile{
+func newRegime(s Settings) *regime {
+	return &regime{
 		Settings: s,
 		reads:    newLimiter(s.ReadsPerSecond), writes: newLimiter(s.WritesPerSecond),
 		up: newLink(s.BytesPerSecond), down: newLink(s.BytesPerSecond),
@@ -47,7 +47,7 @@ const (
 	landsLate
 )
 
-func (p *profile) drawFault(op Operation) fault {
+func (p *regime) drawFault(op Operation) fault {
 	limiter := p.reads
 	if op.writes() {
 		limiter = p.writes
@@ -71,20 +71,14 @@ func (p *profile) drawFault(op Operation) fault {
 	return failedBefore
 }
 
-func (p *profile) drawLatency(op Operation) time.Duration {
-	if op == Put && p.PutLatency != (Span{}) {
-		return p.PutLatency.draw()
-	}
-	return p.Latency.draw()
-}
-
 // serveS3 takes one request through its fate.
 func (s *Server) serveS3(w http.ResponseWriter, r *http.Request) {
 	x := s.begin(w, r)
 	defer x.finish()
-	p := s.profileOf(x.Client)
-	fate, half := p.drawFault(x.Operation), p.drawLatency(x.Operation)/2
-	x.body = &linkReader{s, r.Body, func() *rate.Limiter { return s.profileOf(x.Client).up }}
+	p := s.regimeOf(x.Client)
+	s.shakeHands(r, p.ConnectLatency)
+	fate, half := p.drawFault(x.Operation), s.drawLatency(&p.Settings, x.Operation)/2
+	x.body = &linkReader{s, s.overConnection(r.Body, p.ConnectionBytesPerSecond), func() *rate.Limiter { return s.regimeOf(x.Client).up }}
 	x.settings, x.names = &p.Settings, &s.names
 	defer s.names.enter(x)()
 	apply := x.prepare()
@@ -114,8 +108,9 @@ func (s *Server) serveS3(w http.ResponseWriter, r *http.Request) {
 	case failedBefore, landsLate:
 		answer = errInternal.reply()
 	}
+	answer.body = s.overConnection(answer.body, p.ConnectionBytesPerSecond)
 	if p.BytesPerSecond > 0 { // or else a file can go straight to the socket
-		answer.body = &linkReader{s, answer.body, func() *rate.Limiter { return s.profileOf(x.Client).down }}
+		answer.body = &linkReader{s, answer.body, func() *rate.Limiter { return s.regimeOf(x.Client).down }}
 	}
 	s.sleep(half)
 	switch fate {

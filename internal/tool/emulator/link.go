@@ -20,6 +20,15 @@ func newLink(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(turnBytes, bytesPerSecond/100))
 }
 
+// overConnection returns source at the speed of a link of its own.
+func (s *Server) overConnection(source io.Reader, bytesPerSecond int) io.Reader {
+	if bytesPerSecond == 0 {
+		return source
+	}
+	link := newLink(bytesPerSecond)
+	return &linkReader{s, source, func() *rate.Limiter { return link }}
+}
+
 // A linkReader reads no faster than its share of the link that is in force.
 type linkReader struct {
 	server *Server

@@ -10,6 +10,19 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 )
 
+func TestARequestIsNoQuickerThanItsConnection(t *testing.T) {
+	const objectBytes, handshake = 250_000, 100 * time.Millisecond
+	const least = 225 * time.Millisecond
+	f := start(t, t.TempDir(), emulator.Settings{ConnectionBytesPerSecond: 1_000_000, ConnectLatency: emulator.Exactly(handshake)})
+	began := time.Now()
+	f.put("x", string(make([]byte, objectBytes)))
+	put := time.Since(began)
+	f.holds("x")
+	if get := time.Since(began) - put; put < least+handshake || get < least {
+		t.Errorf("the put took %v, and the get %v", put, get)
+	}
+}
+
 func TestTransfersShareOneLinkInEachDirection(t *testing.T) {
 	const transfers, objectBytes, bytesPerSecond = 4, 250_000, 2_000_000
 	// Alone on the link, each would take a quarter of this.

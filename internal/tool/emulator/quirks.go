@@ -28,7 +28,7 @@ type Quirks struct {
 	Versioning bool      `json:"versioning"`
 	Checksums  Checksums `json:"checksums"`
 	Quotes     Quotes    `json:"quotes"`
-	// Directory refuses Content-MD5, and to list a prefix that ends in no slash, as S3's directory buckets do.
+	// Directory refuses Content-MD5, and to list a prefix that ends in no slash, as S3's directory buckets do. Its pages are in no order.
 	Directory bool `json:"directory"`
 	// Region, if it is not empty, has requests that are signed for another answered 301.
 	Region string `json:"region"`

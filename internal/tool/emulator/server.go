@@ -30,12 +30,13 @@ type Server struct {
 	disk     *disk
 	ledger   *requestLog
 	names    names
+	spell    spell
 	stopping chan struct{}
 	// Each request holds running for reading, so that Serve can wait for them all.
 	running sync.RWMutex
 
-	mu       sync.Mutex          // guards profiles
-	profiles map[string]*profile // by client; the one under "" is for all the others
+	mu      sync.Mutex         // guards regimes
+	regimes map[string]*regime // by client; the one under "" is for all the others
 }
 
 // Open takes over dir, creating it if need be. Serve gives it up.
@@ -52,7 +53,7 @@ func Open(dir string, settings Settings) (*Server, error) {
 		ledger:   newRequestLog(),
 		names:    names{closed: map[string]time.Time{}, rivals: map[*exchange]struct{}{}},
 		stopping: make(chan struct{}),
-		profiles: map[string]*profile{"": newProfile(settings)},
+		regimes:  map[string]*regime{"": newRegime(settings)},
 	}, nil
 }
 
@@ -62,6 +63,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	control := s.controlHandler()
 	server := &http.Server{
 		ReadHeaderTimeout: headerTimeout,
+		ConnContext:       withHandshake,
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !s.running.TryRLock() {
 				hangUp()
@@ -117,30 +119,30 @@ func (s *Server) controlHandler() http.Handler {
 	return mux
 }
 
-func (s *Server) profileOf(client string) *profile {
+func (s *Server) regimeOf(client string) *regime {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p, ok := s.profiles[client]; ok {
+	if p, ok := s.regimes[client]; ok {
 		return p
 	}
-	return s.profiles[""]
+	return s.regimes[""]
 }
 
-// replaceProfile installs p, or if it is nil removes the client's profile.
-func (s *Server) replaceProfile(client string, p *profile) {
+// replaceRegime installs p, or if it is nil removes the client's regime.
+func (s *Server) replaceRegime(client string, p *regime) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if old, ok := s.profiles[client]; ok {
+	if old, ok := s.regimes[client]; ok {
 		close(old.replaced)
-		delete(s.profiles, client)
+		delete(s.regimes, client)
 	}
 	if p != nil {
-		s.profiles[client] = p
+		s.regimes[client] = p
 	}
 }
 
 func (s *Server) getSettings(r *http.Request) (any, error) {
-	return s.profileOf(r.PathValue("client")).Settings, nil
+	return s.regimeOf(r.PathValue("client")).Settings, nil
 }
 
 // changeSettings keeps whatever the request does not mention, unless it asks to replace all.
@@ -148,7 +150,7 @@ func (s *Server) changeSettings(r *http.Request) (any, error) {
 	client := r.PathValue("client")
 	var settings Settings
 	if !r.URL.Query().Has("replace") {
-		settings = s.profileOf(client).Settings
+		settings = s.regimeOf(client).Settings
 	}
 	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
@@ -158,12 +160,12 @@ func (s *Server) changeSettings(r *http.Request) (any, error) {
 	if err := settings.validate(); err != nil {
 		return nil, err
 	}
-	s.replaceProfile(client, newProfile(settings))
+	s.replaceRegime(client, newRegime(settings))
 	return settings, nil
 }
 
 func (s *Server) resetSettings(r *http.Request) (any, error) {
-	s.replaceProfile(r.PathValue("client"), nil)
+	s.replaceRegime(r.PathValue("client"), nil)
 	return s.getSettings(r)
 }
 

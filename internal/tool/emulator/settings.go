@@ -16,6 +16,14 @@ type Settings struct {
 	Latency Span `json:"latency"`
 	// PutLatency, unless it is zero, replaces Latency for puts.
 	PutLatency Span `json:"putLatency"`
+	// ListLatency, unless it is zero, replaces Latency for each page of a listing.
+	ListLatency Span `json:"listLatency"`
+	// ConnectLatency is added to the first request on a connection. It stands for the handshakes of TCP and TLS.
+	ConnectLatency Span `json:"connectLatency"`
+	// TailRate of requests take TailLatency longer.
+	TailRate    float64 `json:"tailRate"`
+	TailLatency Span    `json:"tailLatency"`
+	Spells      Spells  `json:"spells"`
 
 	// FailureRate of requests are answered 500. Half of the puts and deletes
 	// among them have taken effect.
@@ -34,6 +42,8 @@ type Settings struct {
 	// BytesPerSecond is the speed of a link that all requests under these settings
 	// share, in each direction. Zero is no limit.
 	BytesPerSecond int `json:"bytesPerSecond"`
+	// ConnectionBytesPerSecond is the most that one request moves. Zero is no limit.
+	ConnectionBytesPerSecond int `json:"connectionBytesPerSecond"`
 
 	Outage     Outage     `json:"outage"`
 	Conditions Conditions `json:"conditions"`
@@ -82,19 +92,20 @@ const (
 )
 
 func (s Settings) validate() error {
-	for _, rate := range []float64{s.FailureRate, s.LostReplyRate, s.LatePutRate, s.FalseMissRate} {
+	for _, rate := range []float64{s.FailureRate, s.LostReplyRate, s.LatePutRate, s.FalseMissRate, s.TailRate} {
 		if !(0 <= rate && rate <= 1) {
 			return fmt.Errorf("rate %v is not between 0 and 1", rate)
 		}
 	}
 	switch {
-	case s.ReadsPerSecond < 0 || s.WritesPerSecond < 0 || s.BytesPerSecond < 0:
+	case s.ReadsPerSecond < 0 || s.WritesPerSecond < 0 || s.BytesPerSecond < 0 || s.ConnectionBytesPerSecond < 0:
 		return errors.New("a limit on requests or bytes per second is negative")
 	case s.Outage != NoOutage && s.Outage != OutageErrors && s.Outage != OutageSilence:
 		return fmt.Errorf("outage %q is none of %q, %q and %q", s.Outage, NoOutage, OutageErrors, OutageSilence)
 	}
 	return errors.Join(oneOf("conditions", s.Conditions, ConditionsIgnored, ConditionsRacy, ConditionsPerHost, ConditionsRecreate),
-		s.Quirks.validate(), s.Latency.validate(), s.PutLatency.validate(), s.LatePutDelay.validate())
+		s.Quirks.validate(), s.Latency.validate(), s.PutLatency.validate(), s.LatePutDelay.validate(),
+		s.ListLatency.validate(), s.ConnectLatency.validate(), s.TailLatency.validate(), s.Spells.validate())
 }
 
 // A Span is a range from which durations are drawn uniformly. It is written

@@ -5,7 +5,9 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -147,6 +149,9 @@ func (x *exchange) list() (reply, error) {
 		}
 		p.KeyCount++
 		after = row
+	}
+	if x.settings.Directory {
+		rand.Shuffle(len(p.Contents), reflect.Swapper(p.Contents))
 	}
 	return xmlReply(http.StatusOK, "ListBucketResult", p), nil
 }
