@@ -371,6 +371,7 @@ Each is true of the commits that it names.
 - [406](406-blocks-of-revisions.md) Blocks of revisions
 
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
+- [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
 
 ## Bugs
 

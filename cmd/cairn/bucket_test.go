@@ -26,7 +26,7 @@ func writeHistory(t *testing.T, b bucket.Bucket) string {
 	state := store.Empty()
 	var records []entry.Record
 	for revision := int64(2); revision <= 5; revision++ {
-		stamp := entry.Stamp{Wall: 1000 * revision}
+		stamp := entry.Stamp{Wall: 1000 * revision, Timing: entry.Timing{Committed: state.Position().Index, Skew: entry.Skew{Known: true}}}
 		_, body := state.Decide(store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("/k"), Value: fmt.Append(nil, "secret-", revision)})}, stamp)
 		next, record := state.Apply(entry.Next(state.Position(), 1, stamp, *body))
 		state, records = next, append(records, record)

@@ -496,7 +496,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [audit-2](bug-audit-2-an-idle-cluster-forgets-an-id.md) An idle cluster forgets a request id (open)
 - [audit-3](bug-audit-3-voters-without-their-volumes.md) Voters whose volumes had been moved answered reads with the past
 - [audit-4](bug-audit-4-an-heir-gave-up-its-reads.md) An heir gave up its reads after the outage lease
-- [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time (open)
+- [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time
 - [homes-4](bug-homes-4-a-copy-gives-an-orphan-a-new-time.md) In a copy of the bucket, a branch could pass for an orphan
 - [reuse-1](bug-reuse-1-a-reused-id-reads-a-compacted-value.md) A request id that was used again could read a compacted value
 - [ci](bug-ci-etcd-replayed-without-fragments.md) etcd replayed a large revision without fragments
@@ -511,7 +511,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [mended-1](bug-mended-1-a-winner-whose-reads-hang.md) A winner whose reads of chunks hung kept the lease
 - [touch-5](bug-touch-5-a-full-disk-still-vouched.md) A voter whose full volume had been taken away could still vouch for reads
 - [roll-1](bug-roll-1-recover-asked-to-give-up-sound-nodes.md) `cairn recover` asked to give up nodes that had just saved their logs
-- [stamps-1](bug-stamps-1-a-clock-that-was-behind-was-believed.md) `--time` believes a clock that was behind (open)
+- [stamps-1](bug-stamps-1-a-clock-that-was-behind-was-believed.md) `--time` believes a clock that was behind
 - [visits-1](bug-visits-1-an-observer-skipped-to-the-present.md) An observer skipped winners that no compaction had taken
 - [ci](bug-ci-a-poll-killed-verify.md) A poll killed `cairn verify` before it could end
 - [stops-2](bug-stops-2-a-silent-bucket-held-up-a-stop.md) A bucket that fell silent held up a node's exit for two minutes

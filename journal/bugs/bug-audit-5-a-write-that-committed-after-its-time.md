@@ -1,4 +1,4 @@
-# audit-5: `--time` takes a write that committed only after that time (open)
+# audit-5: `--time` takes a write that committed only after that time
 
 **Found by** an independent check of the promises, with real processes. 13136ef0 has it too.
 
@@ -12,3 +12,5 @@
 so a fix must store how far it had committed when it stalled. That changes the format, and does nothing if the leader dies.
 
 **Test.** `TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater` in test/recovery, which is marked and needs `-known`.
+
+**Fixed** in format 12: see [930](../930-what-a-time-means.md). Each entry now says how long the latest commit took, and the head says it for the last. If the leader died meanwhile, the time is refused. Its test is no longer marked.

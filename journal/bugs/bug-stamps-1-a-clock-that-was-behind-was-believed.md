@@ -1,4 +1,4 @@
-# stamps-1: `--time` believes a clock that was behind (open)
+# stamps-1: `--time` believes a clock that was behind
 
 **Found by** a reading of the code, and shown by a unit test only.
 
@@ -13,3 +13,5 @@
 **Cost.** A needless warning where the later clock was right.
 
 **Tests.** In internal/storage/archive, `TestATimeInTheTermOfAClockThatWasBehindGivesThatTimesStateOrNone` shows the wrong state, and is marked as expected to fail. `TestATimeAfterTheStampsWentBackIsNotRestoredWronglyInSilence` checks the warning.
+
+**Fixed** in format 12: see [930](../930-what-a-time-means.md). Each entry now says how its leader's clock stood to the object store's. Its test is no longer marked, and has moved to timeline_test.go.

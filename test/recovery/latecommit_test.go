@@ -10,11 +10,9 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater(t *testing.T) {
-	known.SlowBug(t, "audit-5", "it lacks a key")
 	s := startQuick(t, 3)
 	s.put(s.Nodes()[0], "key", "precious")
 	reconnect := s.cutFromBucket()

@@ -25,6 +25,7 @@ type plan struct {
 
 	outageLease     time.Duration
 	memoryCheckGap  time.Duration // between measurements, if longer than memoryInterval
+	timed           bool          // every node finds that its clock agrees with the store's, even if it is wrong
 	longOutages     bool          // come on top of the other faults
 	mixedSuccession bool          // processes may start with another setting than config's
 	rollout         head.Settings // if not zero, the nodes are restarted with these and back

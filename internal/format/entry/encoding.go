@@ -17,7 +17,8 @@ import (
 //	length    4 bytes, of the summary
 //	parent    8 bytes, the checksum of the entry before
 //	uvarints  epoch, index, revision, wall, clock
-//	byte      1 if the revision is a jump, plus 2 if there is a salt
+//	byte      1 if the revision is a jump, plus 2 if there is a salt, plus 4 if a timing
+//	timing    three uvarints, or none: how far back Committed is, Took, and 1 more than the Skew in zigzag
 //	salt      8 random bytes, or none
 //	uvarint   number of changes, and for each:
 //	            key       behind its length
@@ -58,7 +59,11 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 		revision++
 	}
 	header := [...]int64{int64(epoch), int64(after.Index + 1), revision, stamp.Wall, stamp.Clock}
-	size := prefixBytes + checksumBytes + uvarintBytes(header[:]...) + 1 + uvarintBytes(int64(len(body.Changes)), int64(len(body.Effects))) + len(body.Effects)
+	timing := stamp.append(make([]byte, 0, timingBytesMax), after.Index+1)
+	if len(timing) > 0 {
+		flags |= timed
+	}
+	size := prefixBytes + checksumBytes + uvarintBytes(header[:]...) + 1 + len(timing) + uvarintBytes(int64(len(body.Changes)), int64(len(body.Effects))) + len(body.Effects)
 	for i := range body.Changes {
 		kv := &body.Changes[i]
 		size += len(kv.Key) + kv.Value.Len() + uvarintBytes(int64(len(kv.Key)), int64(kv.Value.Len()), kv.CreateRevision, kv.Version, kv.Lease)
@@ -79,7 +84,7 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	for _, v := range header {
 		b = binary.AppendUvarint(b, uint64(v))
 	}
-	if b = append(b, flags); salt != nil {
+	if b = append(append(b, flags), timing...); salt != nil {
 		b = binary.LittleEndian.AppendUint64(b, salt())
 	}
 	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
@@ -203,8 +208,11 @@ func (e *Entry) parseSummary(b []byte) error {
 	e.Wall = int64(r.Uvarint())
 	e.Clock = int64(r.Uvarint())
 	flags := r.Byte()
-	if flags > jumps|salted {
+	if flags > jumps|salted|timed {
 		r.Fail("unknown flags")
+	}
+	if flags&timed != 0 {
+		e.Timing = readTiming(&r, e.Index)
 	}
 	if flags&jumps != 0 {
 		e.JumpTo = e.Revision

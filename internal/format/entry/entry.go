@@ -57,14 +57,18 @@ type Body struct {
 	JumpTo int64
 }
 
-// A Stamp says when the leader made an entry. Both parts count milliseconds.
+// A Stamp says when the leader made an entry. Wall and Clock count milliseconds.
 type Stamp struct {
-	// Wall is the leader's Unix time. It steers retention, never correctness.
+	// Wall is the leader's Unix time. Only the lookup of a time goes by it, and only as far as Timing allows.
 	Wall int64
 	// Clock is the time that the cluster has spent with a leader. It never goes
 	// back and never runs ahead of real time, so key leases expire by it.
 	Clock int64
+	Timing
 }
+
+// WithoutTiming returns what a state keeps of s.
+func (s Stamp) WithoutTiming() Stamp { return Stamp{Wall: s.Wall, Clock: s.Clock} }
 
 // Time returns Wall as a time.
 func (s Stamp) Time() time.Time { return time.UnixMilli(s.Wall) }

@@ -29,7 +29,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		if len(body.Changes) == 0 && random.IntN(2) == 0 {
 			body.JumpTo = after.Revision + 1000
 		}
-		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64()}, &body, salts[len(made)%3]))
+		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64(), timingAfter(after, random)}, &body, salts[len(made)%3]))
 	}
 	for _, b := range given {
 		clear(b) // no entry may share it

@@ -83,12 +83,22 @@ type Head struct {
 	// Flushed is the last such time at which a holder's log ended at Tip, or 0. So the bucket
 	// has every write that was confirmed before it. Only a restore to a time depends on it.
 	Flushed int64 `json:"flushed,omitempty"`
+	// FlushedAhead is by how much Flushed may be ahead of the object store's clock.
+	FlushedAhead int64 `json:"flushed_ahead,omitempty"`
+	// LastCommit is of the last entry at which a holder's log ended, and which it had committed. No later entry may have told of it.
+	LastCommit Commit `json:"last_commit,omitzero"`
 	// Pending is how many entries at the tip the holder had yet to commit as it wrote this.
 	// They are kept, but for a moment its reads lack them. Only a read-only node goes by it.
 	Pending entry.Index `json:"pending,omitempty"`
 	// Moved closes the bucket. No node takes in such a head, so none ever puts another over it.
 	Moved Move `json:"moved,omitzero"`
 	Manifest
+}
+
+// A Commit says how many milliseconds after its stamp an entry committed. See entry.Timing.
+type Commit struct {
+	At   entry.Position `json:"at"`
+	Took uint32         `json:"took"`
 }
 
 // A Move says where a cluster has gone. It is added to a released head, whose Mark stays as it was: the new home goes on from that.

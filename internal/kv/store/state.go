@@ -116,7 +116,7 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.Record {
 	mustFollow(e, s.position)
 	record := entry.Record{Entry: e}
-	next.advance(runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects})
+	next.advance(runEntry{e.Position, e.WithoutTiming(), e.JumpTo, e.Effects})
 	if len(e.Changes) == 0 {
 		return record
 	}

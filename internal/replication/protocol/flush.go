@@ -205,6 +205,7 @@ func (l *leader) renew(next head.Head, landed func()) {
 	l.lastPut, l.stalledFor = l.now, 0
 	if next.Tip == l.log.last() {
 		next.Flushed = l.lastLed()
+		l.noteTiming(&next)
 	}
 	next.Disk = l.describeDisk(&next)
 	next.Pending = next.Tip.Index - min(l.committed, next.Tip.Index)

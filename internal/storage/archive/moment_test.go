@@ -3,7 +3,6 @@ package archive_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -156,50 +155,6 @@ func TestALeaderThatRenewsItsHeadHasLongerThanALeaseToFlush(t *testing.T) {
 	}
 }
 
-func TestATimeThatTwoLeadersHaveStampedIsRefused(t *testing.T) {
-	for _, secondLeads := range []int{8, 35} { // which decides whose stamps are believed
-		l := NewLeader(t, Small, Policy{})
-		l.Run(30, 3)
-		handover := l.Now
-		l.Skew = -20 * time.Second
-		l.TakeOver()
-		l.Run(secondLeads, 3)
-		for before, want := range map[time.Duration]error{15 * time.Second: ErrAmbiguous, 25 * time.Second: nil} {
-			if _, _, err := l.Reader().RestoreAt(l.Ctx, RestorePoint{Time: handover.Add(-before)}); !errors.Is(err, want) {
-				t.Errorf("%v before a leader of %d s: %v", before, secondLeads, err)
-			}
-		}
-	}
-}
-
-func TestATimeAfterTheStampsWentBackIsNotRestoredWronglyInSilence(t *testing.T) {
-	for _, behind := range []time.Duration{0, 5 * time.Second, time.Hour} {
-		for _, firstLeads := range []int{3, 40} { // which decides whose stamps are believed
-			l := NewLeader(t, Small, Policy{})
-			l.Run(firstLeads, 3)
-			l.Skew = -behind
-			l.TakeOver()
-			l.Run(10, 3)
-			then, want := l.Now, l.State().Revision()
-			l.Now = l.Now.Add(time.Second)
-			l.Run(10, 3)
-			l.Skew = 0
-			l.TakeOver()
-			l.Run(3, 3)
-			var said strings.Builder
-			o := l.Reader().Options()
-			o.Logger = slog.New(slog.NewTextHandler(&said, &slog.HandlerOptions{Level: slog.LevelWarn}))
-			state, _, err := New(l.Bucket, o).RestoreAt(l.Ctx, RestorePoint{Time: then})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if warned := strings.Contains(said.String(), "clock"); !warned && state.Revision() != want || warned && behind == 0 {
-				t.Errorf("%v behind a leader of %d s, it restored revision %d for %d, and said %q", behind, firstLeads, state.Revision(), want, &said)
-			}
-		}
-	}
-}
-
 func TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour(t *testing.T) {
 	known.Bug(t, "errands-3", "has not flushed them")
 	l := NewLeader(t, Small, Policy{})
@@ -211,27 +166,5 @@ func TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour(t *testing.T) {
 		}
 	}); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestATimeInTheTermOfAClockThatWasBehindGivesThatTimesStateOrNone(t *testing.T) {
-	known.Bug(t, "stamps-1", `it restored revision \d+ for \d+`)
-	l := NewLeader(t, Small, Policy{})
-	l.Run(3, 3)
-	l.Skew = -time.Hour
-	l.TakeOver()
-	l.Run(10, 3)
-	then, want := l.Now, l.State().Revision()
-	l.Now = l.Now.Add(time.Second)
-	l.Run(10, 3)
-	l.Skew = 0
-	l.TakeOver()
-	l.Run(3, 3)
-	switch state, _, err := l.Reader().RestoreAt(l.Ctx, RestorePoint{Time: then}); {
-	case errors.Is(err, ErrAmbiguous):
-	case err != nil:
-		t.Fatal(err)
-	case state.Revision() != want:
-		t.Errorf("it restored revision %d for %d", state.Revision(), want)
 	}
 }

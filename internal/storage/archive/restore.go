@@ -27,8 +27,8 @@ var (
 	errReached  = errors.New("reached the moment")
 )
 
-// A RestorePoint is a point in history: the last entry that is neither past Revision
-// nor made after Time. A zero field sets no limit.
+// A RestorePoint is a point in history: the last entry that is not past Revision,
+// and that had committed by Time (see timeline.go). A zero field sets no limit.
 type RestorePoint struct {
 	Revision int64
 	Time     time.Time
@@ -49,7 +49,7 @@ func (a *Archive) Restore(ctx context.Context, from *store.State) (*store.State,
 }
 
 // RestoreAt is Restore for a past moment, which may lie before the compaction.
-// It returns ErrNotRetained if the bucket does not hold that moment. It takes the bucket for
+// It returns ErrNotRetained if the bucket does not hold that moment, and ErrAmbiguous if it cannot place a time. It takes the bucket for
 // its cluster's home, so a caller that may have been given a copy asks package reach first.
 func (a *Archive) RestoreAt(ctx context.Context, at RestorePoint) (*store.State, head.Version, error) {
 	if !at.Time.IsZero() {
@@ -99,7 +99,7 @@ func (a *Archive) Replay(ctx context.Context, m head.Manifest, from *store.State
 type restorer struct {
 	*Archive
 	stop  RestorePoint
-	last  entry.Index  // the last entry made by stop.Time, if that is set
+	last  entry.Index  // the entry of stop.Time, if that is set
 	state *store.State // the furthest reached so far, or nil
 }
 
@@ -116,7 +116,7 @@ func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) 
 			return store.Empty(), v, nil
 		}
 		if err == nil && !r.stop.Time.IsZero() {
-			r.last, err = r.lastEntryBy(ctx, v.Manifest, r.stop.Time)
+			r.last, err = r.awaitEntryAt(ctx, &v, r.stop.Time)
 		}
 		if err == nil {
 			err = r.reach(ctx, v.Manifest)

@@ -88,6 +88,7 @@ func (w *world) write(chunks int) {
 		var records []entry.Record
 		for range 3 {
 			stamp := entry.Stamp{Wall: w.now.UnixMilli(), Clock: w.now.UnixMilli() - 1_800_000_000_000}
+			stamp.Timing = entry.Timing{Committed: w.state().Position().Index, Skew: entry.Skew{Known: true}}
 			value := bytes.Repeat(fmt.Append(nil, w.random.Uint32()), w.random.IntN(60))
 			_, body := w.state().Decide(store.Proposal{Command: store.Put(&pb.PutRequest{Key: fmt.Append(nil, "k", w.random.IntN(20)), Value: value})}, stamp)
 			state, record := w.state().Apply(entry.Next(w.state().Position(), w.head.Epoch, stamp, *body))

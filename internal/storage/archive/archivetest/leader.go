@@ -41,6 +41,11 @@ type Leader struct {
 	Archive *archive.Archive
 	Keeper  *archive.Maintainer
 
+	StoreSkew time.Duration // of the store's clock
+	Untimed   bool          // entries have no Timing, as in formats 10 and 11
+	Stalled   bool          // entries do not commit as they are made
+	Committed head.Commit
+
 	// A test that changes now or records in the middle of a step holds midStep, since a snapshot reads them beside the step.
 	MidStep sync.Mutex
 
@@ -106,12 +111,26 @@ func (l *Leader) PutHead() {
 }
 
 func (l *Leader) stamp() entry.Stamp {
-	return entry.Stamp{Wall: l.Now.Add(l.Skew).UnixMilli(), Clock: (l.Now.Sub(Birth) - l.Stood).Milliseconds()}
+	s := entry.Stamp{Wall: l.Now.Add(l.Skew).UnixMilli(), Clock: (l.Now.Sub(Birth) - l.Stood).Milliseconds()}
+	if !l.Untimed {
+		ahead := l.StoreSkew - l.Skew
+		s.Timing = entry.Timing{Committed: l.Committed.At.Index, Took: l.Committed.Took, Skew: entry.SkewOf(ahead-time.Second, ahead+time.Second)}
+	}
+	return s
+}
+
+// Commit commits all that has been appended.
+func (l *Leader) Commit() {
+	last := l.Records[len(l.Records)-1]
+	l.Committed = head.Commit{At: last.Position, Took: uint32(l.stamp().Wall - last.Wall)}
 }
 
 func (l *Leader) Append(body entry.Body) {
 	state, record := l.State().Apply(entry.Next(l.State().Position(), l.Latest.Epoch, l.stamp(), body))
 	l.States, l.Records = append(l.States, state), append(l.Records, record)
+	if !l.Stalled && !l.Untimed {
+		l.Commit()
+	}
 }
 
 func (l *Leader) Do(c store.Command) {
@@ -158,6 +177,7 @@ func (l *Leader) Flush() {
 		c, err = l.Archive.PutChunk(l.Ctx, l.Latest.Cluster, l.Latest.Epoch, l.Latest.Tip, pending)
 	}
 	l.Latest.Manifest = l.Latest.Extend([]head.Chunk{c})
+	l.Latest.LastCommit = l.Committed
 	l.PutHead()
 }
 
