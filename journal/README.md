@@ -372,6 +372,7 @@ Each is true of the commits that it names.
 
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
 - [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
+- [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows
 
 ## Bugs
 

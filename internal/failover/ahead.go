@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/balancer"
 
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -33,21 +34,23 @@ type Ahead struct {
 func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, request, tag any) bool {
 	r := c.retrier
 	a.retrier, a.ctx, a.method, a.request, a.began, a.attempt.findings = r, ctx, method, request, time.Now(), &r.findings
+	a.attempt.method = method
 	if requestid.TakesID(method, request) {
 		w := r.newWrite(method, request)
 		if w.adoptID(ctx) != nil || !w.given && !w.tryNewID(ctx) {
 			return false
 		}
-		a.id, ctx = w.id, endingBy(w.labeled(ctx), a.began.Add(w.timeout))
+		a.id, ctx = w.id, endingBy(w.labeled(ctx, &a.attempt), a.began.Add(w.timeout))
 	}
-	conn, done, _, _ := c.tryPick(context.WithValue(ctx, attemptKey{}, &a.attempt), method)
+	ctx = context.WithValue(ctx, attemptKey{}, &a.attempt)
+	conn, done, _, _ := c.tryPick(ctx)
 	if conn == nil {
 		return false
 	}
 	if a.done = done; a.id != "" {
 		r.writes.Add(1)
 	}
-	if !a.call.Start(ctx, conn, method, request, tag) {
+	if !a.call.Start(withTicket(ctx), conn, extension.Addressed(method), request, tag) {
 		a.finish(context.Canceled)
 		return false
 	}

@@ -16,11 +16,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 // A Channel is to the proxy what a grpc.ClientConn is to package client. It has the
@@ -34,7 +36,7 @@ type Channel struct {
 
 // A channelState is what a pool has last published.
 type channelState struct {
-	picker   balancer.Picker // nil at first
+	picker   *picker // nil at first
 	closed   bool
 	replaced chan struct{}
 }
@@ -112,17 +114,17 @@ func (c *Channel) invokeOnce(ctx context.Context, method string, request, reply 
 	if a := aheadOf(ctx); a != nil {
 		return a.await(ctx, reply)
 	}
-	conn, done, err := c.pick(ctx, method)
+	conn, done, err := c.pick(ctx)
 	if err != nil {
 		return err
 	}
-	err = conn.Invoke(ctx, method, request, reply, options...)
+	err = conn.Invoke(withTicket(ctx), method, request, reply, options...)
 	done(balancer.DoneInfo{Err: err, BytesReceived: err == nil})
 	return err
 }
 
 func (c *Channel) openOnce(ctx context.Context, desc *grpc.StreamDesc, _ *grpc.ClientConn, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	conn, done, err := c.pick(ctx, method)
+	conn, done, err := c.pick(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +132,20 @@ func (c *Channel) openOnce(ctx context.Context, desc *grpc.StreamDesc, _ *grpc.C
 	return conn.NewStream(ctx, desc, method, options...)
 }
 
+// withTicket returns the context in which to make a call whose node has just been picked.
+func withTicket(ctx context.Context) context.Context {
+	if ticket := ticketFor(ctx); ticket != "" {
+		return metadata.AppendToOutgoingContext(ctx, extension.TicketKey, ticket)
+	}
+	return ctx
+}
+
 var errClosed = status.Error(codes.Canceled, "cairn: the connection to the cluster is closing")
 
 // pick waits until the pool has a node for a call, or fails it. done must be called when the call has ended.
-func (c *Channel) pick(ctx context.Context, method string) (_ *grpcclient.Conn, done func(balancer.DoneInfo), _ error) {
+func (c *Channel) pick(ctx context.Context) (_ *grpcclient.Conn, done func(balancer.DoneInfo), _ error) {
 	for {
-		conn, done, changed, err := c.tryPick(ctx, method)
+		conn, done, changed, err := c.tryPick(ctx)
 		if conn != nil || err != nil {
 			return conn, done, err
 		}
@@ -148,7 +158,7 @@ func (c *Channel) pick(ctx context.Context, method string) (_ *grpcclient.Conn, 
 }
 
 // tryPick is pick, but in place of waiting it returns a channel that is closed when it may do better.
-func (c *Channel) tryPick(ctx context.Context, method string) (_ *grpcclient.Conn, done func(balancer.DoneInfo), changed <-chan struct{}, _ error) {
+func (c *Channel) tryPick(ctx context.Context) (_ *grpcclient.Conn, done func(balancer.DoneInfo), changed <-chan struct{}, _ error) {
 	state := c.state.Load()
 	switch {
 	case state.closed:
@@ -156,7 +166,7 @@ func (c *Channel) tryPick(ctx context.Context, method string) (_ *grpcclient.Con
 	case state.picker == nil:
 		return nil, nil, state.replaced, nil
 	}
-	result, err := state.picker.Pick(balancer.PickInfo{FullMethodName: method, Ctx: ctx})
+	result, err := state.picker.pick(ctx)
 	if errors.Is(err, balancer.ErrNoSubConnAvailable) {
 		return nil, nil, state.replaced, nil
 	} else if err != nil {
@@ -177,7 +187,9 @@ type poolHost struct {
 	channel             *Channel
 }
 
-func (h poolHost) UpdateState(s balancer.State) { h.channel.publish(channelState{picker: s.Picker}) }
+func (h poolHost) UpdateState(s balancer.State) {
+	h.channel.publish(channelState{picker: s.Picker.(*picker)})
+}
 
 func (h poolHost) NewSubConn(addresses []resolver.Address, o balancer.NewSubConnOptions) (balancer.SubConn, error) {
 	//lint:ignore SA1019 See pool.dial.

@@ -33,6 +33,8 @@ const (
 type attempt struct {
 	findings  *findings             // the Retrier's
 	avoid     *node                 // failed the copy before
+	method    string                // as its caller names it
+	sole      bool                  // it is a write's only copy, and so needs a ticket
 	picked    atomic.Pointer[node]  // stays nil if the copy was never sent
 	floor     atomic.Pointer[floor] // is set once picked is, as is pool
 	pool      atomic.Pointer[pool]
@@ -126,15 +128,40 @@ func (p *pool) unreachable() error {
 }
 
 func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
+	result, err := k.pick(info.Ctx)
+	if ticket := ticketFor(info.Ctx); err == nil && ticket != "" {
+		result.Metadata = metadata.MD{extension.AddresseeKey: result.Metadata[extension.AddresseeKey], extension.TicketKey: {ticket}}
+	}
+	return result, err
+}
+
+// A ticketBook numbers the sole copies of the writes that go to one node.
+type ticketBook struct {
+	name string
+	used atomic.Uint64
+}
+
+// ticketFor returns the next ticket for a call whose node has just been picked, or "" if it needs none.
+func ticketFor(ctx context.Context) string {
+	a, ok := ctx.Value(attemptKey{}).(*attempt)
+	if !ok || !a.sole || a.picked.Load() == nil {
+		return ""
+	}
+	book := a.picked.Load().book.Load()
+	return extension.Ticket{Book: book.name, Serial: book.used.Add(1)}.String()
+}
+
+// pick is Pick without the ticket.
+func (k *picker) pick(ctx context.Context) (balancer.PickResult, error) {
 	switch {
-	case status.Code(k.failure) == codes.Unavailable && requiresLeader(info.Ctx):
+	case status.Code(k.failure) == codes.Unavailable && requiresLeader(ctx):
 		return balancer.PickResult{}, rpctypes.ErrGRPCNoLeader
 	case k.failure != nil:
 		return balancer.PickResult{}, k.failure
 	case len(k.usable) == 0:
 		return balancer.PickResult{}, balancer.ErrNoSubConnAvailable
 	}
-	a, ok := info.Ctx.Value(attemptKey{}).(*attempt)
+	a, ok := ctx.Value(attemptKey{}).(*attempt)
 	if !ok {
 		a = &attempt{findings: new(findings)}
 	}
@@ -148,20 +175,20 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 		a.findings.oneNode.Store(one)
 	}
 	n := k.leader
-	if n == nil || info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {
-		n = k.nodeFor(info.Ctx, a.avoid)
+	if n == nil || a.method != pb.Maintenance_MoveLeader_FullMethodName {
+		n = k.nodeFor(ctx, a.avoid)
 	}
 	a.picked.Store(n)
 	a.pool.Store(k.pool)
-	a.floor.Store(k.affinityOf(info.Ctx).floor())
+	a.floor.Store(k.affinityOf(ctx).floor())
 	n.calls.Add(1)
 	a.asked()
-	renews := a.cancel != nil && info.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
+	renews := a.cancel != nil && a.method == pb.Lease_LeaseKeepAlive_FullMethodName
 	if renews {
 		n.traffic.renewers.Store(a, nil)
 	}
 	// A lock may be granted long after its node last received anything.
-	answersAtOnce := info.FullMethodName != lockMethod && info.FullMethodName != campaignMethod
+	answersAtOnce := a.method != lockMethod && a.method != campaignMethod
 	return balancer.PickResult{SubConn: k.subs[n], Metadata: k.labels[n], Done: func(done balancer.DoneInfo) {
 		n.calls.Add(-1)
 		a.countIn(nil)

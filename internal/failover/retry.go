@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -43,6 +44,17 @@ const (
 
 var errDiverted = status.Error(codes.Unavailable, "cairn: the node's answers arrive too slowly")
 
+var errStranger = status.Error(codes.Unavailable, "cairn: a balancer has taken the call to a server that is not of this cluster")
+
+// explainStranger makes the refusal of such a server one that another attempt may get past. It
+// leaves a write in doubt, since the balancer may have given that to the right node too.
+func explainStranger(err error) error {
+	if extension.MetStranger(err) {
+		return errStranger
+	}
+	return err
+}
+
 // A retryLoop paces the attempts of one call.
 type retryLoop struct {
 	retrier *Retrier
@@ -63,7 +75,7 @@ func (l *retryLoop) begin(ctx context.Context) context.Context {
 		l.last, l.lastBegan = &a.attempt, a.began
 		return context.WithValue(ctx, attemptKey{}, l.last)
 	}
-	next := &attempt{findings: &l.retrier.findings}
+	next := &attempt{findings: &l.retrier.findings, method: l.method}
 	if l.last != nil {
 		next.avoid = l.last.picked.Load()
 	}
@@ -154,6 +166,7 @@ func (l *retryLoop) lasts() bool {
 
 // again is backOff for a call that is always safe to repeat, after any failure.
 func (l *retryLoop) again(ctx context.Context, failure error) error {
+	failure = explainStranger(failure)
 	if l.last.diverted.Load() && status.Code(failure) == codes.Canceled {
 		failure = errDiverted
 	}

@@ -50,8 +50,8 @@ type Invoker func(ctx context.Context, method string, request, reply any) error
 
 func (r *Retrier) interceptUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	once := func(ctx context.Context, method string, request, reply any) error {
-		if err := invoker(ctx, method, request, reply, conn, options...); err != nil {
-			return err
+		if err := invoker(ctx, extension.Addressed(method), request, reply, conn, options...); err != nil {
+			return explainStranger(err)
 		}
 		return acceptReply(ctx, request, reply)
 	}
@@ -202,9 +202,10 @@ func (w *write) tryNewID(ctx context.Context) bool {
 	return ok && r.Sender == nil
 }
 
-// labeled returns the context for w's next copy.
-func (w *write) labeled(ctx context.Context) context.Context {
-	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt || w.id == unappliableID && w.loop.retrier.strays.Load())
+// labeled returns the context for w's next copy, which is a.
+func (w *write) labeled(ctx context.Context, a *attempt) context.Context {
+	a.sole = !w.inDoubt && (w.id != unappliableID || !w.loop.retrier.strays.Load())
+	id, isRepeat := w.label(), strconv.FormatBool(!a.sole)
 	if w.given && !w.inDoubt { // it has its caller's mark
 		return ctx
 	}
@@ -233,7 +234,8 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			}
 			w.sender.guess(ctx, r)
 		}
-		sending := w.labeled(w.loop.begin(ctx))
+		sending := w.loop.begin(ctx)
+		sending = w.labeled(sending, w.loop.last)
 		began := w.loop.lastBegan
 		limited, cancel := context.WithDeadline(sending, began.Add(w.timeout))
 		err = send(limited)

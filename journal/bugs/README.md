@@ -418,9 +418,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ledger-2](bug-ledger-2-a-node-without-its-log-never-exits.md) A node that lost its data directory in an outage never exited
 - [drills-3](bug-drills-3-a-small-skew-passed-for-the-present.md) With a clock a little behind, a backup or a restore passed without confirmed writes
 - [drills-4](bug-drills-4-a-move-back-kept-a-retired-key.md) After a move back, a recovery asked for a key that had been destroyed
-- [edges-1](bug-edges-1-another-cluster-behind-a-balancer.md) Behind a balancer that ends HTTP/2, package `client` used another cluster (open in part)
+- [edges-1](bug-edges-1-another-cluster-behind-a-balancer.md) Behind a balancer that ends HTTP/2, package `client` used another cluster
 - [edges-2](bug-edges-2-a-first-page-is-evicted.md) Twenty other reads with a limit took a list's view
-- [edges-4](bug-edges-4-a-balancer-repeats-a-sole-copy.md) Behind a balancer that retries, a compare failed, and the write was then applied (open in part)
+- [edges-4](bug-edges-4-a-balancer-repeats-a-sole-copy.md) Behind a balancer that retries, a compare failed, and the write was then applied
 - [ledger-7](bug-ledger-7-a-call-that-requires-a-leader-waits.md) A call that requires a leader waited up to 20 s without one
 - [copies-1 to copies-9](bug-copies-holes-in-the-fixes-of-copies-and-keys.md) Holes in the fixes of copies and keys
 - [quorum-1](bug-quorum-1-ready-before-it-votes.md) A restarted node was ready before it voted

@@ -1,4 +1,4 @@
-# edges-1: behind a balancer that ends HTTP/2, package `client` used another cluster (open in part)
+# edges-1: behind a balancer that ends HTTP/2, package `client` used another cluster
 
 **Found by** an independent test of the clients, with real processes.
 
@@ -13,3 +13,5 @@
 **Still open** if the other server ignores that header, as etcd and 13136ef0 do. Only calls that they do not know would stop them, and then no client could go through an upgrade.
 
 **Tests.** In internal/server/proxy, `TestNoOtherHistoryServesACallThatABalancerTakesToIt` failed before, for package `client` and the proxy. `TestNoEtcdServesACallThatABalancerTakesToIt` is marked.
+
+**Fixed** after v0.4.0: see [931](../931-calls-through-a-balancer.md). There is no rolling upgrade from v0.4.0, so calls that only Cairn knows are now possible. Package `client` and the proxy put `cairn.addressed.` before each service's name, and send a call again if a server does not know that. `TestNoEtcdServesACallThatABalancerTakesToIt` is no longer marked, and now tries the proxy and a watch too.

@@ -1,4 +1,4 @@
-# edges-4: behind a balancer that retries, a compare failed, and the write was then applied (open in part)
+# edges-4: behind a balancer that retries, a compare failed, and the write was then applied
 
 **Found by** an independent test of the clients, with real processes.
 
@@ -16,3 +16,5 @@ That fix caused [calls-1](bug-calls-1-an-ended-token-times-out.md).
 **Still open** if both copies reach one node, or two proxies. To log every failed compare would mend that, but those of a busy user would use up the ids that are remembered, with no balancer at all. A write under `WithID` has no mark, and is safe.
 
 **Tests.** In internal/server/proxy, `TestACopyThatABalancerAlsoTakesToAnotherNodeDoesNotContradictItsAnswer` failed before. `TestACopyThatABalancerTakesToOneNodeTwiceDoesNotContradictItsAnswer` is marked.
+
+**Fixed** after v0.4.0: see [931](../931-calls-through-a-balancer.md). A sole copy carries a ticket, which one process takes once. The marked test passes, and `TestACopyThatABalancerSendsAgainIsNotAppliedAtTheSameNodeOrAtAnotherProxy` sends the very same bytes again.

@@ -49,3 +49,36 @@ func AddresseeOf(ctx context.Context) (a Addressee, named bool) {
 func (v *View) SharesHistoryWith(a Addressee) bool {
 	return a.Home != 0 && (a.Home == v.Identity || a.Home == v.Cluster) && v.Recovered >= a.Recovered && !v.ReadOnly
 }
+
+// addressedPrefix goes before the service's name in a call that has an Addressee. Any server that
+// would ignore the Addressee, as etcd does, then knows no such method, and cannot serve the call.
+const addressedPrefix = "/cairn.addressed."
+
+// Addressed returns the path under which to call a method with an Addressee.
+func Addressed(method string) string { return addressedPrefix + strings.TrimPrefix(method, "/") }
+
+// MetStranger reports whether err is from a server that does not know addressed calls.
+func MetStranger(err error) bool {
+	return status.Code(err) == codes.Unimplemented && strings.Contains(status.Convert(err).Message(), addressedPrefix[1:])
+}
+
+// TicketKey is the metadata that has the Ticket of a write's sole copy.
+const TicketKey = "cairn-ticket"
+
+// A Ticket lets one call in, at the process whose View named the Book. Its client counts the serials from 1.
+type Ticket struct {
+	Book   string
+	Serial uint64
+}
+
+func (t Ticket) String() string { return t.Book + "-" + strconv.FormatUint(t.Serial, 16) }
+
+// ParseTicket reads what String wrote. Anything else gives a ticket that no process takes.
+func ParseTicket(text string) Ticket {
+	book, digits, _ := strings.Cut(text, "-")
+	serial, err := strconv.ParseUint(digits, 16, 64)
+	if err != nil {
+		return Ticket{}
+	}
+	return Ticket{book, serial}
+}

@@ -59,8 +59,10 @@ type View struct {
 	// Ready says that the node has a leader and fresh data, and is not stopping.
 	Ready bool `json:"ready"`
 	// Receiving says that a large request is arriving slowly on this connection.
-	Receiving bool     `json:"receiving,omitempty"`
-	Members   []Member `json:"members"`
+	Receiving bool `json:"receiving,omitempty"`
+	// Book is that of the client's tickets. Only the first view of a stream has it.
+	Book    string   `json:"book,omitempty"`
+	Members []Member `json:"members"`
 }
 
 // A Member is one node of a View.

@@ -43,7 +43,12 @@ func (s *Frontend) follow(stream grpc.ServerStream) error {
 		return status.Errorf(codes.FailedPrecondition, "cairn: the proxy or client has version %d of Cairn's additions to the API, "+
 			"and this build has %d: use the same build for both", v[0], extension.Version)
 	}
-	c := &subscriber{call: grpcserver.CallOf(stream.Context()), wake: make(chan struct{}, 1)}
+	c := &subscriber{call: grpcserver.CallOf(stream.Context()), book: s.views.tickets.open(), wake: make(chan struct{}, 1)}
+	defer func() {
+		if s.running.Err() == nil { // a server that is stopping still takes the writes that are on their way
+			s.views.tickets.close(c.book)
+		}
+	}()
 	s.subscribers.Store(c, nil)
 	defer s.subscribers.Delete(c)
 	for slowMessages, receiving := c.call.SlowMessages(), false; ; {

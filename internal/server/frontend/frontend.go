@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
@@ -58,14 +59,14 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 	if o.Vet == nil {
 		o.Vet = func(context.Context) error { return nil }
 	}
-	s := &Frontend{options: o, mux: http.NewServeMux(), views: views{news: make(chan struct{}, 1)}}
+	s := &Frontend{options: o, mux: http.NewServeMux(), views: views{news: make(chan struct{}, 1), tickets: newTicketOffice()}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{ledger: quota.NewLedger(o.Limits), anonymous: newAnonymousLedger(o.Limits), signIns: newAnonymousLedger(o.Limits)}
 	s.unvetted = rate.NewLimiter(unvettedBytesPerSecond, unvettedBytesBurst)
 	s.warnings.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteHTTP1, ConnState: trackHTTP1}
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
-		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError,
+		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError, Alias: extension.Addressed,
 		Vet:   s.vetMessage,
 		Unary: s.Intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -29,6 +30,8 @@ const subscribersPerSender = 256
 type views struct {
 	get  func() (_ *extension.View, changed <-chan struct{})
 	news chan struct{} // is signaled when newest is replaced
+
+	tickets *ticketOffice
 
 	mu     sync.Mutex // orders the calls of get and the stores to newest, so that no subscriber goes back to an older view
 	newest atomic.Pointer[encodedView]
@@ -66,8 +69,8 @@ func (v *views) current() *encodedView {
 
 var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster")
 
-// checkAddressee turns away a call that is meant for another history. A write's sole copy is only for the very node that
-// it names: if a balancer gave it to two, one could apply it after the other had answered that it changed nothing.
+// checkAddressee turns away a call that is meant for another history. It takes the ticket of a write's sole
+// copy. One that has none is let in only at the member that it names.
 func (v *views) checkAddressee(ctx context.Context) error {
 	to, named := extension.AddresseeOf(ctx)
 	if !named {
@@ -83,6 +86,9 @@ func (v *views) checkAddressee(ctx context.Context) error {
 	if !own.SharesHistoryWith(to) {
 		return errMisdirected
 	}
+	if tickets := incoming.Values(ctx, extension.TicketKey); len(tickets) > 0 {
+		return v.tickets.take(extension.ParseTicket(tickets[0]))
+	}
 	if own.Self != to.Member {
 		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
 			return extension.ErrOtherMember
@@ -94,6 +100,7 @@ func (v *views) checkAddressee(ctx context.Context) error {
 // A subscriber is a client that follows the cluster.
 type subscriber struct {
 	call *grpcserver.Call
+	book string
 	wake chan struct{} // has its own goroutine send the newest view, for which that can wait
 
 	mu   sync.Mutex // is held to send, and guards sent
@@ -108,7 +115,7 @@ func (c *subscriber) offer(v *views) {
 	}
 	defer c.mu.Unlock()
 	newest := v.current()
-	if c.sent == newest.message.Value {
+	if c.sent == newest.message.Value || c.sent == "" { // the first is its own goroutine's to send
 		return
 	}
 	if written := c.call.TryWrite(newest.bytes); written {
@@ -125,9 +132,11 @@ func (c *subscriber) send(v *views, receiving bool) error {
 	defer c.mu.Unlock()
 	newest := v.refresh()
 	message := newest.message
-	if receiving {
+	if first := c.sent == ""; first || receiving {
 		marked := newest.view
-		marked.Receiving = true
+		if marked.Receiving = receiving; first {
+			marked.Book = c.book
+		}
 		message = marked.Encode()
 	} else if c.sent == message.Value {
 		return nil

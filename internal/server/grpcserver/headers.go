@@ -162,7 +162,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	call.userAgent, call.fields, call.inbox = r.userAgent, r.fields, call.inboxSpace[:0]
 	switch {
 	case r.isGRPC:
-		call.method = c.server.methods[r.path]
+		call.method = c.server.methodAt(r.path)
 	case c.server.options.HTTP != nil:
 		var badPath error
 		call.exchange, badPath = newExchange(call, f)
@@ -173,7 +173,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	if call.method == nil {
-		call.writeStatus(cmp.Or(err, status.Errorf(codes.Unimplemented, "unknown method %s", r.path)))
+		call.writeStatus(cmp.Or(err, c.server.unknownMethod(r.path)))
 		return nil
 	}
 	if call.countStart(); err == nil {

@@ -1,9 +1,11 @@
 package proxy_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -25,17 +27,21 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // balance returns the address of a balancer that ends HTTP/2. It takes the stream of views to one address, and each other call to that which choose returns.
 func balance(t *testing.T, views string, choose func() string) string {
+	return balanceBy(t, views, func(*http.Request, http.RoundTripper) string { return choose() })
+}
+
+// balanceBy is balance for a choice that may look at the request, or send it by itself.
+func balanceBy(t *testing.T, views string, choose func(*http.Request, http.RoundTripper) string) string {
 	h2c := new(http.Protocols)
 	h2c.SetUnencryptedHTTP2(true)
 	transport := &http.Transport{Protocols: h2c}
 	s := httptest.NewUnstartedServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(r *httputil.ProxyRequest) {
 		if r.Out.URL.Scheme, r.Out.URL.Host = "http", views; r.In.URL.Path != extension.FollowPath {
-			r.Out.URL.Host = choose()
+			r.Out.URL.Host = choose(r.Out, transport)
 		}
 	}, ModifyResponse: func(r *http.Response) error {
 		if r.Header.Get("Grpc-Status") != "" { // ReverseProxy would not end the stream with these headers
@@ -138,18 +144,33 @@ func (anyKV) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
 }
 
 func TestNoEtcdServesACallThatABalancerTakesToIt(t *testing.T) {
-	known.Bug(t, "edges-1", "confirmed by another cluster")
+	t.Parallel()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	etcd := grpc.NewServer()
 	pb.RegisterKVServer(etcd, anyKV{})
 	go etcd.Serve(l)
 	defer etcd.Stop()
-	own := serveAltered(t, apitest.NewNode(t), func(*etcdapi.Cluster) {})
-	var calls atomic.Int64
-	c := dial(t, clientv3.Config{DialOptions: client.DialOptions()}, balance(t, own, func() string { return []string{l.Addr().String(), own}[calls.Add(1)%2] }))
-	if r, err := c.Put(t.Context(), "key", ""); err == nil && r.Header.ClusterId == 0 {
-		t.Error("a put was confirmed by another cluster")
+	for _, route := range []string{"package", "proxy"} {
+		node := apitest.NewNode(t)
+		own := serveAltered(t, node, func(*etcdapi.Cluster) {})
+		var calls atomic.Int64
+		config, address := clientv3.Config{DialOptions: client.DialOptions()}, balance(t, own, func() string { return []string{l.Addr().String(), own}[calls.Add(1)%2] })
+		if route == "proxy" {
+			config, address = clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}})
+		}
+		c := dial(t, config, address)
+		for range 2 {
+			if r, err := c.Put(t.Context(), "key", ""); err != nil || r.Header.ClusterId == 0 {
+				t.Fatalf("by the %s, a put failed or was confirmed by another cluster: %v", route, err)
+			}
+		}
+		for range 2 {
+			if r := <-c.Watch(t.Context(), "key", clientv3.WithRev(1)); len(r.Events) == 0 {
+				t.Errorf("by the %s, a watch ended with %v", route, r.Err())
+			}
+			c.Watcher = clientv3.NewWatcher(c)
+		}
 	}
 }
 
@@ -184,6 +205,46 @@ func TestACopyThatABalancerAlsoTakesToAnotherNodeDoesNotContradictItsAnswer(t *t
 }
 
 func TestACopyThatABalancerTakesToOneNodeTwiceDoesNotContradictItsAnswer(t *testing.T) {
-	known.Bug(t, "edges-4", "and then it was applied")
+	t.Parallel()
 	deliverTwice(t, 1)
+}
+
+// The balancer keeps the bytes of a transaction whose compare has failed, and sends them again once it would succeed.
+func TestACopyThatABalancerSendsAgainIsNotAppliedAtTheSameNodeOrAtAnotherProxy(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"one node", "one proxy", "two proxies", "from a proxy"} {
+		node := apitest.NewNode(t)
+		first := serveAltered(t, node, func(*etcdapi.Cluster) {})
+		second := first
+		if route == "one proxy" || route == "two proxies" {
+			second, first = start(t, proxy.Config{Endpoints: []string{first}}), start(t, proxy.Config{Endpoints: []string{first}})
+		}
+		if route == "one proxy" {
+			second = first
+		}
+		var kept atomic.Pointer[func() (*http.Response, error)]
+		config, address := clientv3.Config{DialOptions: client.DialOptions()}, balanceBy(t, first, func(r *http.Request, transport http.RoundTripper) string {
+			if strings.HasSuffix(r.URL.Path, "/Txn") {
+				body, _ := io.ReadAll(r.Body)
+				again := r.Clone(t.Context())
+				r.Body, again.Body, again.URL.Host = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body)), second
+				kept.Store(new(func() (*http.Response, error) { return transport.RoundTrip(again) }))
+			}
+			return first
+		})
+		if route == "from a proxy" {
+			config, address = clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}})
+		}
+		c := dial(t, config, address)
+		must(t, errorOf(c.Put(t.Context(), string(key), "")))
+		told, err := pb.NewKVClient(c.ActiveConnection()).Txn(t.Context(), createKey())
+		must(t, err)
+		must(t, errorOf(c.Delete(t.Context(), string(key))))
+		late, err := (*kept.Load())()
+		must(t, err)
+		_, _ = io.Copy(io.Discard, late.Body)
+		if late.Body.Close(); told.Succeeded || node.History.Current().Get(key) != nil {
+			t.Errorf("%s: its compare failed, and then it was applied", route)
+		}
+	}
 }
