@@ -75,7 +75,7 @@ func (s *State) Compacted() int64 { return max(s.compacted, 0) }
 // Bytes returns the size of the live keys and their values.
 func (s *State) Bytes() int64 { return s.bytes }
 
-// MemoryBytes estimates the memory that s takes for its keys and key leases.
+// MemoryBytes estimates the memory that s takes for its keys, key leases, users and roles.
 func (s *State) MemoryBytes() int64 { return s.usage().memory }
 
 // Keys returns the number of live keys.
@@ -218,7 +218,7 @@ func residentBytes(kv *entry.KeyValue) int64 {
 // were applied to s, oldest first. The result is good only as a View, and to
 // undo further.
 func (s *State) Undo(records []entry.Record) *State {
-	past := &State{position: entry.Position{Revision: s.Revision()}, memory: s.memory} // which will do for an estimate
+	past := s.KeySet().State() // whose memory will do for an estimate
 	edits := make([]keyEdit, 0, changesIn(records))
 	for _, record := range slices.Backward(records) {
 		for i, previous := range slices.Backward(record.Previous) {

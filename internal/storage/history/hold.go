@@ -37,6 +37,7 @@ func (hold *Hold) keep(view store.View) {
 		hold.tenure = newTenure(v.base, v.published)
 	} else {
 		hold.tenure = newTenure(view.(*store.State), h.published)
+		hold.view = hold.base
 	}
 	h.holds[hold] = struct{}{}
 }

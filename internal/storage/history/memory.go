@@ -46,7 +46,7 @@ func (h *History) dropBatch() {
 func (h *History) forgetThrough(revision int64) {
 	h.recent.trim(h.options.OldBytes, min(revision, h.head.Tip.Revision), h.lingering.add)
 	h.trimRecent()
-	for n := &h.newest; len(n.states) > 1 && n.states[0].Revision() < min(revision, h.recent.from-1); {
+	for n := &h.newest; n.states.Len() > 1 && n.oldest().Revision() < min(revision, h.recent.from-1); {
 		n.dropOldest()
 	}
 }
@@ -67,8 +67,8 @@ func (h *History) Memory() (m Memory) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m.Records = h.recent.bytes + h.lingering.bytes
-	if states := h.newest.states; len(states) > 0 { // the one before a large deletion outlasts that record
-		m.Records = max(m.Records, h.newest.bytes-states[0].bytes)
+	if h.newest.states.Len() > 0 { // the one before a large deletion outlasts that record
+		m.Records = max(m.Records, h.newest.bytes-h.newest.oldest().bytes)
 	}
 	var displaced, keptAlive int64 // since the oldest view, and by each
 	for _, t := range h.tenures() {

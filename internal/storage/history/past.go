@@ -68,8 +68,8 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 		err = store.FutureRevision
 	case revision < entry.Origin.Revision:
 		err = store.Compacted
-	case after != nil:
-		p, err = h.undo(ctx, after, undo, published)
+	case len(undo) > 0:
+		p, err = h.undo(ctx, after.State(), undo, published)
 	default:
 		if err = h.extendIndex(ctx); err == nil {
 			now, published = h.shareBase(now, published, revision)
@@ -123,6 +123,7 @@ func (h *History) shareBase(now *store.State, published, revision int64) (*store
 	if base := h.base.state.Value(); base != nil && base.Revision() >= revision && time.Since(h.base.since) < baseSharedFor {
 		return base, h.base.published
 	}
+	now = now.OnlyKeys()
 	h.base = sharedBase{weak.Make(now), published, time.Now()}
 	return now, published
 }

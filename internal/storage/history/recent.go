@@ -3,6 +3,7 @@ package history
 import (
 	"sort"
 
+	"github.com/cairn-kv/cairn/internal/base/deque"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -31,7 +32,7 @@ type recent struct {
 type page struct {
 	records []entry.Record
 	bytes   int64
-	after   *store.State // the state that the last record led to
+	after   store.KeySet // what the last record led to
 }
 
 // add appends a record that has changes, and the state that it led to.
@@ -40,7 +41,7 @@ func (r *recent) add(record entry.Record, after *store.State, weight, budget int
 		r.pages = append(r.pages, &page{records: make([]entry.Record, 0, pageRecordsMax)})
 	}
 	p := r.pages[len(r.pages)-1]
-	p.records, p.after = append(p.records, record), after
+	p.records, p.after = append(p.records, record), after.KeySet()
 	p.bytes += weight
 	r.bytes += weight
 }
@@ -56,12 +57,12 @@ func (r *recent) trim(budget, flushed int64, dropped func(records []entry.Record
 	}
 }
 
-// since returns the records from revision to the end of its page, and the state
+// since returns the records from revision to the end of its page, and the keys
 // after them. It returns none if revision is not held.
-func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
+func (r *recent) since(revision int64) ([]entry.Record, store.KeySet) {
 	i := sort.Search(len(r.pages), func(i int) bool { return r.pages[i].after.Revision() >= revision })
 	if i == len(r.pages) || revision < r.from {
-		return nil, nil
+		return nil, store.KeySet{}
 	}
 	p := r.pages[i]
 	return p.records[revision-p.records[0].Revision : len(p.records) : len(p.records)], p.after
@@ -103,37 +104,38 @@ func displacedBytes(record entry.Record) int64 {
 // a second, 80 ms' worth, which is ample for answering the writes that made them.
 const statesMax = 16 << 10
 
-// newestStates holds the states of the newest revisions, without a gap.
+// newestStates holds the keys at the newest revisions, without a gap.
 type newestStates struct {
-	states []sizedState
+	states deque.Deque[sizedKeys]
 	bytes  int64
 }
 
-// A sizedState state comes with the weight of the record that led to it.
-type sizedState struct {
-	*store.State
+// sizedKeys come with the weight of the record that led to them.
+type sizedKeys struct {
+	store.KeySet
 	bytes int64
 }
 
-// add appends the next revision's state. The one before it always stays.
+// add appends the next revision's keys. Those before them always stay.
 func (n *newestStates) add(state *store.State, weight, budget int64) {
-	n.states = append(n.states, sizedState{state, weight})
+	n.states.Push(sizedKeys{state.KeySet(), weight})
 	n.bytes += weight
-	for len(n.states) > statesMax || n.bytes > budget && len(n.states) > 2 {
+	for n.states.Len() > statesMax || n.bytes > budget && n.states.Len() > 2 {
 		n.dropOldest()
 	}
 }
 
+func (n *newestStates) oldest() *sizedKeys { return n.states.At(0) }
+
 func (n *newestStates) dropOldest() {
-	n.bytes -= n.states[0].bytes
-	n.states[0] = sizedState{}
-	n.states = n.states[1:]
+	n.bytes -= n.oldest().bytes
+	n.states.DropFront(1)
 }
 
-// at returns the state at revision, or nil.
+// at returns the keys at revision, or nil.
 func (n *newestStates) at(revision int64) *store.State {
-	if i := revision - n.states[0].Revision(); i >= 0 && i < int64(len(n.states)) {
-		return n.states[i].State
+	if i := revision - n.oldest().Revision(); i >= 0 && i < int64(n.states.Len()) {
+		return n.states.At(int(i)).State()
 	}
 	return nil
 }

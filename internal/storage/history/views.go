@@ -30,7 +30,7 @@ const (
 
 // A tenure is a reader's use of an old state.
 type tenure struct {
-	base      *store.State
+	base      *store.State // only its keys
 	published int64 // History's, when base was the newest
 	began     time.Time
 
@@ -42,7 +42,7 @@ type tenure struct {
 
 func newTenure(base *store.State, published int64) tenure {
 	now := time.Now()
-	return tenure{base: base, published: published, began: now, used: now}
+	return tenure{base: base.OnlyKeys(), published: published, began: now, used: now}
 }
 
 func (t *tenure) use() { t.used, t.paged, t.first = time.Now(), true, false }
@@ -148,13 +148,13 @@ func rank(all []*tenure, now time.Time) []*tenure {
 func (h *History) unaffordable(now time.Time) map[*tenure]bool {
 	free, room := 2*h.options.RecentBytes, h.roomForViews()
 	costly := slices.DeleteFunc(h.tenures(), func(t *tenure) bool { return h.published-t.published <= free })
-	ended, charged := map[*tenure]bool{}, map[*store.State]bool{}
+	ended, charged := map[*tenure]bool{}, map[int64]bool{}
 	for _, t := range rank(costly, now) {
 		switch bytes := t.keptAlive(h.published); {
-		case !t.paged && !t.first || now.Sub(t.used) > keptViewIdle || !charged[t.base] && bytes > room:
+		case !t.paged && !t.first || now.Sub(t.used) > keptViewIdle || !charged[t.base.Revision()] && bytes > room:
 			ended[t] = true
-		case !charged[t.base]:
-			charged[t.base], room = true, room-bytes
+		case !charged[t.base.Revision()]:
+			charged[t.base.Revision()], room = true, room-bytes
 		}
 	}
 	return ended
@@ -191,7 +191,8 @@ func (h *History) basesBefore(published int64) (bases []*store.State) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, t := range rank(h.tenures(), time.Now()) {
-		if t.published < published && len(bases) < keptViewsMax && !slices.Contains(bases, t.base) {
+		same := func(base *store.State) bool { return base.Revision() == t.base.Revision() }
+		if t.published < published && len(bases) < keptViewsMax && !slices.ContainsFunc(bases, same) {
 			bases = append(bases, t.base)
 		}
 	}
