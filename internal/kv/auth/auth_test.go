@@ -14,14 +14,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
-// after makes changes as the nodes do, through both encodings.
+// after makes changes as the nodes do, through their encoding.
 func after(p *auth.Policy, changes ...auth.Change) *auth.Policy {
 	for _, c := range changes {
 		r := codec.NewReader(c.Append(nil))
-		if edit, _ := p.Decide(auth.ReadChange(&r)); edit != nil {
-			r = codec.NewReader(edit.Append(nil))
-			p = p.Apply(auth.ReadEdit(&r))
-		}
+		p = p.After(auth.ReadChange(&r))
 	}
 	return p
 }
@@ -44,7 +41,7 @@ func TestARangeIsAllowedJustIfEachOfItsKeysIs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := enabled
 		var granted []*authpb.Permission
-		for i := range rapid.IntRange(0, 3).Draw(t, "roles") {
+		for i := range rapid.IntRange(0, 7).Draw(t, "roles") {
 			role := fmt.Sprint(i)
 			p = after(p, auth.Change{Op: auth.AddRole, Role: role}, auth.Change{Op: auth.GrantRole, User: "alice", Role: role})
 			for range rapid.IntRange(0, 4).Draw(t, "permissions") {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/etcd/api/v3/authpb"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
@@ -28,7 +27,7 @@ type Caller struct {
 // checked. No token or certificate stands for it.
 var Node = Caller{password: 1}
 
-func (p *Policy) fingerprint(u *authpb.User) uint64 {
+func (p *Policy) fingerprint(u *User) uint64 {
 	if u == nil {
 		return 0
 	}
@@ -47,12 +46,12 @@ func Stamped(hash []byte, nonce [NonceBytes]byte) []byte {
 	return slices.Concat(hash, []byte(stampMark), nonce[:])
 }
 
-// Hash returns u's password hash as it was given.
-func Hash(u *authpb.User) []byte {
-	if hash, stamped := bytes.CutSuffix(u.Password[:max(len(u.Password)-NonceBytes, 0)], []byte(stampMark)); stamped {
+// Hash returns a User's Password as it was given.
+func Hash(stored []byte) []byte {
+	if hash, stamped := bytes.CutSuffix(stored[:max(len(stored)-NonceBytes, 0)], []byte(stampMark)); stamped {
 		return hash
 	}
-	return u.Password
+	return stored
 }
 
 // Tag returns a number that is 0 if c is anonymous, and that no two users share, by chance or by choice.

@@ -1,15 +1,6 @@
 package auth
 
-import (
-	"bytes"
-	"slices"
-	"sort"
-
-	"go.etcd.io/etcd/api/v3/authpb"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/cairn-kv/cairn/internal/format/entry"
-)
+import "go.etcd.io/etcd/api/v3/authpb"
 
 // An Op says what a Change asks for, and which of its fields count.
 type Op uint8
@@ -39,180 +30,133 @@ type Change struct {
 	Permission *authpb.Permission
 }
 
-// An Edit is what a Change comes to: new settings, and the users and roles that it
-// replaces. Those that are nil are deleted.
-type Edit struct {
-	Settings
-	Users map[string]*authpb.User
-	Roles map[string]*authpb.Role
+// Adds reports whether c may make a policy larger. A new password is not counted.
+func (c *Change) Adds() bool {
+	return c.Op == AddUser || c.Op == GrantRole || c.Op == AddRole || c.Op == GrantPermission
 }
 
-// Apply returns the policy after e, parts of which it keeps.
-func (p *Policy) Apply(e *Edit) *Policy {
-	roles := make(map[string]*role, len(e.Roles))
-	for name, definition := range e.Roles {
-		if roles[name] = nil; definition != nil {
-			roles[name] = newRole(definition)
-		}
-	}
-	next := *p
-	next.settings = e.Settings
-	next.users.edit(e.Users)
-	next.roles.edit(roles)
-	return &next
-}
-
-// Whole returns the edit that makes p of the initial policy.
-func (p *Policy) Whole() *Edit {
-	e := newEdit(p.settings)
-	for _, name := range p.Users() {
-		e.Users[name] = p.User(name)
-	}
-	for _, name := range p.Roles() {
-		e.Roles[name] = p.Role(name)
-	}
-	return e
-}
-
-func newEdit(s Settings) *Edit {
-	return &Edit{Settings: s, Users: map[string]*authpb.User{}, Roles: map[string]*authpb.Role{}}
-}
-
-// Decide returns the edit that makes c, or nil if c is refused or would do nothing.
+// Decide reports whether c would change p, or why it is refused.
 // A change with several faults gets the refusal that etcd would find first.
-func (p *Policy) Decide(c *Change) (*Edit, Refusal) {
-	e := newEdit(Settings{p.Revision() + 1, p.settings.Salt})
+func (p *Policy) Decide(c *Change) (changes bool, _ Refusal) {
 	var refusal Refusal
 	switch c.Op {
 	case Enable, Disable:
-		return p.setEnabled(c)
-	case AddUser:
-		refusal = p.addUser(c, e)
-	case DeleteUser, ChangePassword, GrantRole, RevokeRole:
-		refusal = p.changeUser(c, e)
-	case AddRole:
-		refusal = p.addRole(c, e)
-	case DeleteRole:
-		refusal = p.deleteRole(c, e)
+		if p.Enabled() == (c.Op == Enable) {
+			return false, Allowed
+		}
+		refusal = p.checkSwitch(c)
+	case AddUser, DeleteUser, ChangePassword, GrantRole, RevokeRole:
+		refusal = p.checkUser(c)
+	case AddRole, DeleteRole:
+		refusal = p.checkRole(c)
 	case GrantPermission, RevokePermission:
-		refusal = p.changeRole(c, e)
+		refusal = p.checkPermission(c)
+	default:
+		return false, Allowed
 	}
-	if refusal != Allowed || len(e.Users)+len(e.Roles) == 0 {
-		return nil, refusal
-	}
-	return e, Allowed
+	return refusal == Allowed && !(c.Op == GrantRole && p.HasRole(c.User, c.Role)), refusal
 }
 
-func (p *Policy) setEnabled(c *Change) (*Edit, Refusal) {
+func (p *Policy) checkSwitch(c *Change) Refusal {
 	switch {
-	case p.Enabled() == (c.Op == Enable):
-		return nil, Allowed
 	case c.Op == Disable:
-		return newEdit(Settings{Revision: p.Revision() + 1}), Allowed
 	case p.User(Root) == nil:
-		return nil, RootUserMissing
+		return RootUserMissing
 	case !p.HasRole(Root, Root):
-		return nil, RootRoleMissing
+		return RootRoleMissing
 	}
-	return newEdit(Settings{p.Revision(), c.Secret}), Allowed // etcd does not count this one
+	return Allowed
 }
 
-func (p *Policy) addUser(c *Change, e *Edit) Refusal {
+func (p *Policy) checkUser(c *Change) Refusal {
+	exists := p.User(c.User) != nil
+	demotesRoot := c.User == Root && (c.Op == DeleteUser || c.Op == RevokeRole && c.Role == Root)
 	switch {
-	case c.User == "":
+	case c.Op == AddUser && c.User == "":
 		return UserEmpty
-	case p.User(c.User) != nil:
+	case c.Op == AddUser && exists:
 		return UserExists
-	}
-	e.Users[c.User] = &authpb.User{Name: []byte(c.User), Password: c.Secret, Options: &authpb.UserAddOptions{NoPassword: c.NoPassword}}
-	return Allowed
-}
-
-func (p *Policy) changeUser(c *Change, e *Edit) Refusal {
-	if p.Enabled() && c.User == Root && (c.Op == DeleteUser || c.Op == RevokeRole && c.Role == Root) {
+	case p.Enabled() && demotesRoot:
 		return InvalidManagement
-	}
-	if p.User(c.User) == nil {
+	case c.Op != AddUser && !exists:
 		return UserNotFound
+	case c.Op == GrantRole && c.Role != Root && !p.roles.has(c.Role):
+		return RoleNotFound
+	case c.Op == RevokeRole && !p.HasRole(c.User, c.Role):
+		return RoleNotGranted
 	}
-	u := proto.CloneOf(p.User(c.User))
-	switch i, has := slices.BinarySearch(u.Roles, c.Role); c.Op {
-	case DeleteUser:
-		u = nil
-	case ChangePassword:
-		if !u.Options.GetNoPassword() {
-			u.Password = c.Secret
-		}
-	case GrantRole:
-		if c.Role != Root && p.Role(c.Role) == nil {
-			return RoleNotFound
-		} else if has {
-			return Allowed
-		}
-		u.Roles = slices.Insert(u.Roles, i, c.Role)
-	case RevokeRole:
-		if !has {
-			return RoleNotGranted
-		}
-		u.Roles = slices.Delete(u.Roles, i, i+1)
-	}
-	e.Users[c.User] = u
 	return Allowed
 }
 
-func (p *Policy) addRole(c *Change, e *Edit) Refusal {
-	switch {
-	case c.Role == "":
+func (p *Policy) checkRole(c *Change) Refusal {
+	switch exists := p.roles.has(c.Role); {
+	case c.Op == AddRole && c.Role == "":
 		return RoleEmpty
-	case p.Role(c.Role) != nil:
+	case c.Op == AddRole && exists:
 		return RoleExists
-	}
-	e.Roles[c.Role] = &authpb.Role{Name: []byte(c.Role)}
-	return Allowed
-}
-
-func (p *Policy) deleteRole(c *Change, e *Edit) Refusal {
-	switch {
-	case p.Enabled() && c.Role == Root:
+	case c.Op == DeleteRole && p.Enabled() && c.Role == Root:
 		return InvalidManagement
-	case p.Role(c.Role) == nil:
+	case c.Op == DeleteRole && !exists:
 		return RoleNotFound
 	}
-	e.Roles[c.Role] = nil
-	for _, shard := range p.users {
-		for name, u := range shard {
-			if slices.Contains(u.Roles, c.Role) {
-				p.changeUser(&Change{Op: RevokeRole, User: name, Role: c.Role}, e)
-			}
-		}
-	}
 	return Allowed
 }
 
-func (p *Policy) changeRole(c *Change, e *Edit) Refusal {
-	subject := c.Permission
-	switch {
-	case subject == nil:
+func (p *Policy) checkPermission(c *Change) Refusal {
+	switch r, exists := p.roles.get(c.Role); {
+	case c.Permission == nil:
 		return PermissionNotGiven
-	case c.Op == GrantPermission && !holdsKeys(subject):
+	case c.Op == GrantPermission && !holdsKeys(c.Permission):
 		return InvalidManagement
-	case p.Role(c.Role) == nil:
+	case !exists:
 		return RoleNotFound
-	}
-	before := p.Role(c.Role).KeyPermission
-	after := slices.DeleteFunc(slices.Clone(before), func(other *authpb.Permission) bool {
-		return bytes.Equal(other.Key, subject.Key) && bytes.Equal(other.RangeEnd, subject.RangeEnd)
-	})
-	if c.Op == GrantPermission {
-		i := sort.Search(len(after), func(i int) bool { return bytes.Compare(after[i].Key, subject.Key) > 0 })
-		after = slices.Insert(after, i, subject)
-	} else if len(after) == len(before) {
+	case c.Op == RevokePermission && r.permissions.find(c.Permission.Key, c.Permission.RangeEnd) == nil:
 		return PermissionNotGranted
 	}
-	e.Roles[c.Role] = &authpb.Role{Name: []byte(c.Role), KeyPermission: after}
 	return Allowed
 }
 
-func holdsKeys(p *authpb.Permission) bool {
-	return len(p.Key) > 0 && entry.RangeOf(p.Key, p.RangeEnd).Contains(p.Key)
+// After returns the policy after c, parts of which it keeps. That is p itself unless Decide says that c changes it.
+// Entries hold changes, so what one does to a policy is part of the stored format.
+func (p *Policy) After(c *Change) *Policy {
+	if changes, _ := p.Decide(c); !changes {
+		return p
+	}
+	d := p.draft()
+	if c.Op != Enable { // etcd does not count this one
+		d.settings.Revision++
+	}
+	switch c.Op {
+	case Enable:
+		d.settings.Salt = c.Secret
+	case Disable:
+		d.settings.Salt = nil
+	case AddUser:
+		d.setUser(User{Name: c.User, Password: c.Secret, NoPassword: c.NoPassword})
+	case DeleteUser:
+		d.deleteUser(c.User)
+	case ChangePassword:
+		if u := *d.User(c.User); !u.NoPassword {
+			u.Password = c.Secret
+			d.setUser(u)
+		}
+	case GrantRole:
+		d.grantRole(c.User, c.Role)
+	case RevokeRole:
+		d.revokeRole(c.User, c.Role)
+	case AddRole:
+		d.addRole(c.Role)
+	case DeleteRole:
+		members, _ := p.members.get(c.Role)
+		for user := range members.all() {
+			d.revokeRole(user.name, c.Role)
+		}
+		d.deleteRole(c.Role)
+	case GrantPermission, RevokePermission:
+		r := d.ownRole(c.Role)
+		if d.removePermissions(r, c.Permission); c.Op == GrantPermission {
+			d.addPermission(r, c.Permission)
+		}
+	}
+	return &d.Policy
 }

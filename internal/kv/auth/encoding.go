@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
-// An Edit's encoding is in docs/reference/formats/effects.md. Nothing that is read aliases its input.
+// The encodings of a Change and an Edit are in docs/reference/formats/effects.md. Nothing that is read aliases its input.
 
 // Append appends c's encoding.
 func (c *Change) Append(b []byte) []byte {

@@ -1,16 +1,13 @@
 // Package auth is etcd's users, roles and permissions: who a caller is, and what
 // they may do. A Policy is part of the replicated state.
 //
-// As with keys, the leader turns a Change into an Edit (Decide), which every node
-// applies (Apply). The package has no clock, randomness or I/O, and never hashes a
-// password: it is given the hash.
+// The leader checks a Change (Decide) and logs it, and every node then makes it (After).
+// A policy shares all but a few tree nodes with the one before it, so neither the
+// entry nor the work grows with the policy. The package has no clock, randomness or
+// I/O, and never hashes a password: it is given the hash.
 package auth
 
 import (
-	"bytes"
-	"slices"
-	"sort"
-
 	"go.etcd.io/etcd/api/v3/authpb"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -22,8 +19,37 @@ const Root = "root"
 // A Policy is immutable, and so is all that its methods return.
 type Policy struct {
 	settings Settings
-	users    table[authpb.User]
-	roles    table[role]
+	users    table[*User]
+	roles    table[*role]
+
+	members     table[nameSet] // the users who have each role
+	permissions permissionSet  // of all the roles
+	bytes       int64
+	edition     edition
+}
+
+// A User is one who can sign in.
+type User struct {
+	Name       string
+	Password   []byte // its hash, which may be Stamped
+	NoPassword bool
+	roles      nameSet
+}
+
+// Roles returns the names of u's roles, sorted.
+func (u *User) Roles() []string { return u.roles.names() }
+
+// HasRoles reports whether there is such a user, with any role.
+func (u *User) HasRoles() bool { return u != nil && u.roles.len > 0 }
+
+type role struct {
+	name        string
+	permissions permissionSet
+	granted     uint64 // the last serial of its permissions
+}
+
+func (r *role) definition() *authpb.Role {
+	return &authpb.Role{Name: []byte(r.name), KeyPermission: r.permissions.list()}
 }
 
 // Settings are all of a Policy but its users and roles.
@@ -54,13 +80,19 @@ func (p *Policy) Precedes(revision uint64, enabled bool) bool {
 	return p.Revision() < revision || p.Revision() == revision && enabled && !p.Enabled()
 }
 
-// User returns the named user, or nil. Its roles are sorted.
-func (p *Policy) User(name string) *authpb.User { return p.users.get(name) }
+// MemoryBytes estimates the memory that the users and roles take.
+func (p *Policy) MemoryBytes() int64 { return p.bytes }
 
-// Role returns the named role, or nil.
+// User returns the named user, or nil.
+func (p *Policy) User(name string) *User {
+	u, _ := p.users.get(name)
+	return u
+}
+
+// Role returns the named role, or nil. It lists all the role's permissions anew.
 func (p *Policy) Role(name string) *authpb.Role {
-	if r := p.roles.get(name); r != nil {
-		return r.Role
+	if r, found := p.roles.get(name); found {
+		return r.definition()
 	}
 	return nil
 }
@@ -71,73 +103,20 @@ func (p *Policy) Users() []string { return p.users.names() }
 // Roles returns the roles' names, sorted.
 func (p *Policy) Roles() []string { return p.roles.names() }
 
-// An Access is a way to use a key.
-type Access int
-
-// The accesses.
-const (
-	Read Access = iota
-	Write
-)
-
-// A role has, for each Access, the keys that it covers.
-type role struct {
-	*authpb.Role
-	covers [2]keySet
-}
-
-func newRole(definition *authpb.Role) *role {
-	r := &role{Role: definition}
-	byKey := func(a, b *authpb.Permission) int { return bytes.Compare(a.Key, b.Key) }
-	for _, p := range slices.SortedFunc(slices.Values(r.KeyPermission), byKey) {
-		if len(p.Key) == 0 { // which only an import brings: older etcd takes it, and to etcd it is past every key
-			continue
-		}
-		keys := entry.RangeOf(p.Key, p.RangeEnd)
-		if p.PermType == authpb.Permission_READ || p.PermType == authpb.Permission_READWRITE {
-			r.covers[Read].add(keys)
-		}
-		if p.PermType == authpb.Permission_WRITE || p.PermType == authpb.Permission_READWRITE {
-			r.covers[Write].add(keys)
-		}
-	}
-	return r
-}
-
-// A keySet is sorted ranges with gaps between them.
-type keySet []entry.KeyRange
-
-// add takes ranges in the order of their starts.
-func (s *keySet) add(r entry.KeyRange) {
-	if n := len(*s); n == 0 || !reaches((*s)[n-1].End, r.Start) {
-		*s = append(*s, r)
-	} else if last := &(*s)[n-1]; !reaches(last.End, r.End) {
-		last.End = r.End
-	}
-}
-
-// around returns the range that holds key, if any does.
-func (s keySet) around(key []byte) (entry.KeyRange, bool) {
-	i := sort.Search(len(s), func(i int) bool { return bytes.Compare(s[i].Start, key) > 0 })
-	if i == 0 {
-		return entry.KeyRange{}, false
-	}
-	return s[i-1], s[i-1].Contains(key)
-}
-
-// reaches reports whether end is at or past goal. Nil is past every key.
-func reaches(end, goal []byte) bool {
-	return end == nil || goal != nil && bytes.Compare(end, goal) >= 0
-}
-
 // MayEnter refuses a caller who is anonymous, or whose token has lost its worth.
 func (p *Policy) MayEnter(c Caller) Refusal {
-	switch {
-	case !p.Enabled():
+	if !p.Enabled() {
 		return Allowed
+	}
+	return p.mayEnterAs(c, p.User(c.Name))
+}
+
+// mayEnterAs is MayEnter while authentication is on, given the user of c's name, or nil.
+func (p *Policy) mayEnterAs(c Caller, u *User) Refusal {
+	switch {
 	case c.Name == "":
 		return UserEmpty
-	case c.password != 0 && c.password != p.fingerprint(p.User(c.Name)):
+	case c.password != 0 && c.password != p.fingerprint(u):
 		return InvalidToken
 	}
 	return Allowed
@@ -158,8 +137,8 @@ func (p *Policy) MayAdminister(c Caller) Refusal {
 
 // HasRole reports whether there is such a user, with that role.
 func (p *Policy) HasRole(user, role string) bool {
-	_, has := slices.BinarySearch(p.User(user).GetRoles(), role)
-	return has
+	u := p.User(user)
+	return u != nil && u.roles.has(role)
 }
 
 // May refuses a caller whose roles, taken together, do not cover all the keys.
@@ -176,15 +155,50 @@ func (p *Policy) May(c Caller, access Access, keys entry.KeyRange) Refusal {
 // Reach is May for one key. It also returns the end of a range from that key on, in all
 // of which the caller has that access. A nil end is past every key.
 func (p *Policy) Reach(c Caller, access Access, key []byte) (end []byte, _ Refusal) {
-	if refusal := p.MayEnter(c); refusal != Allowed || !p.Enabled() || p.HasRole(c.Name, Root) {
-		return nil, refusal
+	if !p.Enabled() {
+		return nil, Allowed
 	}
-	for _, name := range p.User(c.Name).GetRoles() {
-		if r := p.roles.get(name); r != nil {
-			if covered, ok := r.covers[access].around(key); ok {
-				return covered.End, Allowed
+	u := p.User(c.Name)
+	switch refusal := p.mayEnterAs(c, u); {
+	case refusal != Allowed:
+		return nil, refusal
+	case u == nil:
+		return nil, PermissionDenied
+	case u.roles.has(Root):
+		return nil, Allowed
+	}
+	if found := p.permissionOf(u, access, key); found != nil {
+		return found.end, Allowed
+	}
+	return nil, PermissionDenied
+}
+
+// fewRoles are looked through in about the time that it takes to search all permissions.
+const fewRoles = 4
+
+// permissionOf returns a permission that gives u an access to key, or nil. A user may have a role for each machine of a fleet, and
+// a key may be in each of those roles. So it looks through the permissions for the key or through the user's roles, whichever are fewer.
+func (p *Policy) permissionOf(u *User, access Access, key []byte) *permission {
+	if looks := u.roles.len; looks > fewRoles {
+		var held *role
+		sawAll := giving(p.permissions.root, access, key, func(some *permission) bool {
+			if looks--; u.roles.has(some.role) {
+				held, _ = p.roles.get(some.role)
+			}
+			return held == nil && looks > 0
+		})
+		if held != nil {
+			return held.permissions.furthestFrom(access, key)
+		} else if sawAll {
+			return nil
+		}
+	}
+	for held := range u.roles.all() {
+		if r, exists := p.roles.get(held.name); exists {
+			if found := r.permissions.furthestFrom(access, key); found != nil {
+				return found
 			}
 		}
 	}
-	return nil, PermissionDenied
+	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 
-	"go.etcd.io/etcd/api/v3/authpb"
-
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
@@ -25,8 +23,8 @@ type Token struct {
 }
 
 // Token returns a token for one of p's users.
-func (p *Policy) Token(u *authpb.User, expiry int64, key ed25519.PrivateKey) string {
-	claim := Caller{string(u.Name), p.fingerprint(u)}.Append([]byte{tokenVersion})
+func (p *Policy) Token(u *User, expiry int64, key ed25519.PrivateKey) string {
+	claim := Caller{u.Name, p.fingerprint(u)}.Append([]byte{tokenVersion})
 	claim = append(binary.AppendUvarint(claim, uint64(expiry)), key.Public().(ed25519.PublicKey)...)
 	return base64.RawURLEncoding.EncodeToString(append(claim, ed25519.Sign(key, claim)...))
 }

@@ -87,7 +87,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && fx.policyChange == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0
 	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil
@@ -169,7 +169,7 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 	case KindFence:
 		v.Refusal = s.fence(caller)
 	case KindAuth:
-		v.Refusal = s.administer(c.Auth, fx)
+		v.Refusal = s.administer(quota, c.Auth, fx)
 	case KindTokens:
 		s.recordTokens(c, now, fx)
 	case KindImport:
@@ -203,7 +203,7 @@ func (s *State) Housekeep(now entry.Stamp) *entry.Body { return s.HousekeepWithi
 func (s *State) HousekeepWithin(quota Quota, now entry.Stamp) *entry.Body {
 	next, leased := s.leases.nextToExpire()
 	if leased && now.Clock > next.Expiry {
-		var fx effects
+		fx := effects{expires: true}
 		deletions := s.endLease(next.ID, &fx)
 		return &entry.Body{Changes: deletions, Effects: fx.append(nil)}
 	}

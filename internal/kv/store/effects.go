@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -21,6 +22,9 @@ type effects struct {
 	policy    *auth.Edit
 	tokens    []auth.TokenRecord
 	source    Source // zero if it stays
+
+	policyChange *auth.Change
+	expires      bool // the leases that end have run out, and were not revoked
 }
 
 const (
@@ -35,6 +39,11 @@ const (
 	tagDigest
 	tagActiveLease
 	tagSource
+)
+
+const (
+	tagPolicyChange = iota + 16
+	tagLeaseExpiry
 )
 
 func (fx *effects) append(b []byte) []byte {
@@ -52,7 +61,7 @@ func (fx *effects) append(b []byte) []byte {
 	}
 	for _, e := range fx.leases {
 		if e.remove {
-			b = appendInt(append(b, tagLeaseEnd), e.item.ID)
+			b = appendInt(append(b, cmp.Or(flag(fx.expires, tagLeaseExpiry), tagLeaseEnd)), e.item.ID)
 			continue
 		}
 		tag := byte(tagLease)
@@ -63,6 +72,9 @@ func (fx *effects) append(b []byte) []byte {
 	}
 	if fx.policy != nil {
 		b = fx.policy.Append(append(b, tagPolicy))
+	}
+	if fx.policyChange != nil {
+		b = fx.policyChange.Append(append(b, tagPolicyChange))
 	}
 	if len(fx.tokens) > 0 {
 		b = auth.AppendTokenRecords(append(b, tagTokens), fx.tokens)
@@ -87,10 +99,13 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.floor = readInt(&r)
 		case tagLease, tagActiveLease:
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{readInt(&r), readInt(&r), readInt(&r), tag == tagActiveLease}})
-		case tagLeaseEnd:
+		case tagLeaseEnd, tagLeaseExpiry:
+			fx.expires = tag == tagLeaseExpiry
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{ID: readInt(&r)}, remove: true})
 		case tagPolicy:
 			fx.policy = auth.ReadEdit(&r)
+		case tagPolicyChange:
+			fx.policyChange = auth.ReadChange(&r)
 		case tagTokens:
 			fx.tokens = auth.ReadTokenRecords(&r)
 		case tagSource:
@@ -117,6 +132,10 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.policy != nil {
 		s.policy = s.policy.Apply(fx.policy)
+		s.beginEra()
+	}
+	if fx.policyChange != nil {
+		s.policy = s.policy.After(fx.policyChange)
 		s.beginEra()
 	}
 	if len(fx.tokens) > 0 {

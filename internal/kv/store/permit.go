@@ -31,7 +31,7 @@ func (s *State) Authorize(caller auth.Caller, c *Command) auth.Refusal {
 // shutOut reports whether the caller is a user without roles. A key lease takes no permission, but
 // counts against the quota, so they get none. Permit does not ask, so that a repeat gets its first answer.
 func (s *State) shutOut(caller auth.Caller) bool {
-	return s.policy.Enabled() && caller != auth.Node && len(s.policy.User(caller.Name).GetRoles()) == 0
+	return s.policy.Enabled() && caller != auth.Node && !s.policy.User(caller.Name).HasRoles()
 }
 
 // AuthorizeLease says whether the caller has that access to all a key lease's keys.
@@ -115,11 +115,14 @@ func (s *State) may(caller auth.Caller, access auth.Access, key, rangeEnd []byte
 	return s.policy.May(caller, access, entry.RangeOf(key, rangeEnd))
 }
 
-func (s *State) administer(c *auth.Change, fx *effects) Refusal {
-	edit, refusal := s.policy.Decide(c)
-	if edit != nil && len(edit.Append(nil)) > ChangeBytesMax {
-		return TooLarge
+func (s *State) administer(quota Quota, c *auth.Change, fx *effects) Refusal {
+	changes, refusal := s.policy.Decide(c)
+	switch {
+	case !changes:
+		return denial(refusal)
+	case c.Adds() && !quota.admitsUsers(s):
+		return NoSpace
 	}
-	fx.policy = edit
-	return denial(refusal)
+	fx.policyChange = c
+	return Accepted
 }

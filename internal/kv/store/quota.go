@@ -27,8 +27,8 @@ const (
 type Quota struct {
 	// Bytes bounds the keys and values.
 	Bytes int64
-	// MemoryBytes bounds what is kept in memory: the keys, the small values, and the
-	// structures for each key and key lease.
+	// MemoryBytes bounds what is kept in memory: the keys, the small values, the
+	// structures for each key and key lease, and the users and roles.
 	MemoryBytes int64
 	// DeletionBytes bounds the keys that one revision deletes, and so those of a key lease. A node
 	// holds about ten copies of an entry while it sends, logs, indexes and flushes it.
@@ -42,7 +42,11 @@ type Quota struct {
 type usage struct{ bytes, memory int64 }
 
 func (s *State) usage() usage {
-	return usage{s.bytes, s.memory + int64(s.leases.byID.len())*leaseOverheadBytes}
+	u := usage{s.bytes, s.memory + int64(s.leases.byID.len())*leaseOverheadBytes}
+	if s.policy != nil { // or s has only keys
+		u.memory += s.policy.MemoryBytes()
+	}
+	return u
 }
 
 // memoryBytes returns what a node spends on kv, which may be nil.
@@ -105,6 +109,12 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	}
 	// What is written is at least the growth, and takes no lookup.
 	return q.hasRoom(s.usage(), written) || q.hasRoom(s.usage(), s.growth(changes))
+}
+
+// admitsUsers reports whether s has room for more users, roles or permissions. They may go a quarter
+// past the bound on memory, which is further than keys can, so that root can still give somebody the right to clear a full store.
+func (q Quota) admitsUsers(s *State) bool {
+	return share(s.usage().memory, q.MemoryBytes+q.MemoryBytes/4) < 1
 }
 
 // overdeletes reports whether changes delete more than one revision may.

@@ -50,7 +50,7 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 	case user == nil:
 		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, s.asFarAsKnown(rpctypes.ErrGRPCAuthFailed)
-	case user.Options.GetNoPassword():
+	case user.NoPassword:
 		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, auth.NoPassword.Err()
 	}
@@ -210,7 +210,7 @@ func (s authService) UserGet(ctx context.Context, r *pb.AuthUserGetRequest) (*pb
 	case policy.User(r.Name) == nil:
 		return nil, auth.UserNotFound.Err()
 	}
-	return &pb.AuthUserGetResponse{Header: s.currentHeader(), Roles: policy.User(r.Name).Roles}, nil
+	return &pb.AuthUserGetResponse{Header: s.currentHeader(), Roles: policy.User(r.Name).Roles()}, nil
 }
 
 func (s authService) RoleGet(ctx context.Context, r *pb.AuthRoleGetRequest) (*pb.AuthRoleGetResponse, error) {
@@ -220,14 +220,16 @@ func (s authService) RoleGet(ctx context.Context, r *pb.AuthRoleGetRequest) (*pb
 		}
 		return rootOnly(state, c)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case policy.Role(r.Role) == nil:
+	}
+	role := policy.Role(r.Role)
+	switch {
+	case role == nil:
 		return nil, auth.RoleNotFound.Err()
 	case r.Role == auth.Root:
 		everything := &authpb.Permission{PermType: authpb.Permission_READWRITE, RangeEnd: []byte{0}}
 		return &pb.AuthRoleGetResponse{Header: s.currentHeader(), Perm: []*authpb.Permission{everything}}, nil
 	}
-	return &pb.AuthRoleGetResponse{Header: s.currentHeader(), Perm: policy.Role(r.Role).KeyPermission}, nil
+	return &pb.AuthRoleGetResponse{Header: s.currentHeader(), Perm: role.KeyPermission}, nil
 }

@@ -37,7 +37,7 @@ type watchGuard struct {
 	stranger  bool // its watches are checked even while authentication is off
 	usesToken bool // see useWatchersTokens
 
-	spared atomic.Pointer[auth.Policy] // one that was found to permit some watch of the stream
+	spared atomic.Uint64 // the revision of a policy that was found to permit some watch of the stream
 }
 
 // check returns watch.Forbidden if a watch of these keys must end while others go on.
@@ -58,10 +58,10 @@ func (g *watchGuard) check(keys entry.KeyRange) error {
 	if permitted(keys) {
 		return nil
 	}
-	if g.spared.Load() != policy && !slices.ContainsFunc(g.stream.Ranges(), permitted) {
+	if g.spared.Load() != policy.Revision() && !slices.ContainsFunc(g.stream.Ranges(), permitted) {
 		return errNotPermitted(auth.PermissionDenied)
 	}
-	g.spared.Store(policy)
+	g.spared.Store(policy.Revision())
 	return errWatchForbidden
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
 
@@ -25,8 +24,8 @@ const abandonedWait = 2 * time.Second
 // checkPassword has the tries at one user's password take turns: first among those of
 // a connection, then among those of an address. So whoever guesses waits behind their
 // own guesses, and holds up another's sign-in by one check for each connection.
-func (s *Server) checkPassword(ctx context.Context, u *authpb.User, password string) error {
-	name, client := string(u.Name), s.Client(ctx)
+func (s *Server) checkPassword(ctx context.Context, u *auth.User, password string) error {
+	name, client := u.Name, s.Client(ctx)
 	unlockConnection, err := s.signIns.lock(ctx, signIn{name, client.Address, client.Connection, true})
 	if err != nil {
 		return err
@@ -48,23 +47,23 @@ func (s *Server) checkPassword(ctx context.Context, u *authpb.User, password str
 // through: etcd's Go client signs in again for each stream that it opens. It goes on
 // if its client hangs up, or a slow answer would be a wrong guess for free. But it does
 // not wait for long then, or a burst of guesses would hold up others for minutes.
-func (s *Server) comparePassword(ctx context.Context, account *quota.Account, u *authpb.User, password string) error {
+func (s *Server) comparePassword(ctx context.Context, account *quota.Account, u *auth.User, password string) error {
 	digest := sha256.Sum256(append(codec.AppendBytes(nil, u.Password), password...))
-	if last, _ := s.passwords.Load(string(u.Name)); last == digest {
+	if last, _ := s.passwords.Load(u.Name); last == digest {
 		return nil
 	}
 	waiting, leave := context.WithCancel(s.running)
 	defer leave()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abandonedWait, leave) })()
 	return account.Do(waiting, quota.Hashing, 1, func() error {
-		if last, _ := s.passwords.Load(string(u.Name)); last == digest { // another address has been first
+		if last, _ := s.passwords.Load(u.Name); last == digest { // another address has been first
 			return nil
 		}
-		if bcrypt.CompareHashAndPassword(auth.Hash(u), []byte(password)) != nil {
+		if bcrypt.CompareHashAndPassword(auth.Hash(u.Password), []byte(password)) != nil {
 			s.options.ObserveDenial(auth.DeniedPassword)
 			return rpctypes.ErrGRPCAuthFailed
 		}
-		s.passwords.Store(string(u.Name), digest)
+		s.passwords.Store(u.Name, digest)
 		return nil
 	})
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/authpb"
-
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -186,7 +184,7 @@ func (s *Server) tokenExpiry(now time.Time) int64 {
 
 // issueToken returns a token for one of policy's users. It outlives this process once the key is on
 // record. If that cannot be done the token is given all the same, for reads must go on while writes do not.
-func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) string {
+func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *auth.User, halted bool) string {
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
 	if !halted && s.history.Current().TokenExpiry(s.keyID()) < expiry {

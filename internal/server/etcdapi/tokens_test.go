@@ -316,7 +316,7 @@ func TestATokenStaysEndedThoughItsUserGetsTheSameHashAgain(t *testing.T) {
 			t.Errorf("round %d: %v", i, err)
 		}
 	}
-	if stored := auth.Hash(f.node.History.Current().Policy().User("bob")); base64.StdEncoding.EncodeToString(stored) != hash {
+	if stored := auth.Hash(f.node.History.Current().Policy().User("bob").Password); base64.StdEncoding.EncodeToString(stored) != hash {
 		t.Errorf("the hash has become %q", stored)
 	}
 }

@@ -64,9 +64,8 @@ func readNamed[T any](d *database, bucket []byte, items map[string]*T) error {
 // addPolicy leaves out the Salt, for which etcd has no place.
 func addPolicy(buckets map[string]items, policy *auth.Policy) error {
 	e := policy.Whole()
-	for name, u := range e.Users {
-		e.Users[name] = proto.CloneOf(u)
-		e.Users[name].Password = auth.Hash(u)
+	for _, u := range e.Users {
+		u.Password = auth.Hash(u.Password)
 	}
 	buckets[string(authBucket)] = list{
 		{authEnabledKey, codec.AppendBool(nil, policy.Enabled())},
