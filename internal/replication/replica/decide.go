@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// housekeepingBurst bounds the entries that time alone adds in one go, so that
-	// thousands of key leases expiring together do not hold up clients' writes.
-	housekeepingBurst = 32
 	// stepBudget bounds the time that a step spends on writes that wait, and so how
 	// long they can hold up an acknowledgement, a heartbeat or a read.
 	stepBudget = time.Millisecond
@@ -49,14 +46,13 @@ type Reply struct {
 
 // proposer is the leader's half of a request.
 type proposer struct {
-	clock       time.Duration // entry.Stamp's
-	clockEpoch  entry.Epoch
-	deadlines   *store.Deadlines   // of clockEpoch
-	renewals    unansweredRenewals // of clockEpoch
-	closed      bool               // see StopLeaseClock
-	housekeepAt time.Duration
-	waiting     line[arrival]
-	rotateAt    protocol.MonoTime
+	clock      time.Duration // entry.Stamp's
+	clockEpoch entry.Epoch
+	deadlines  *store.Deadlines   // of clockEpoch
+	renewals   unansweredRenewals // of clockEpoch
+	closed     bool               // see StopLeaseClock
+	waiting    line[arrival]
+	rotateAt   protocol.MonoTime
 }
 
 // unansweredRenewals counts the renewals that wait for this leader to be confirmed. A
@@ -98,34 +94,11 @@ func (r *Replica) StopLeaseClock() { r.closed = true }
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
 	if stuck || r.closed || r.CutOff() || !r.Route().MaintainsKeyLeases {
+		r.overdue = false
 		return
 	}
 	r.clock += min(elapsed, r.ProgressTimeout)
 	r.housekeep()
-}
-
-// housekeep appends the entries that the passing of time calls for.
-func (r *Replica) housekeep() {
-	if r.now.Instant < r.housekeepAt || r.computing {
-		return
-	}
-	r.housekeepAt = r.now.Instant + r.Heartbeat/5
-	for i := 0; i < housekeepingBurst && r.Route().MaintainsKeyLeases; i++ {
-		now := r.stamp()
-		if body := r.deadlines.Housekeep(r.newest(), r.committed, now); body != nil {
-			r.Propose(*body)
-			continue
-		}
-		if r.newest().HousekeepingExceeds(now, r.StepKeys) {
-			r.proposeLarge((*store.State).Housekeep, func(bool) {})
-			return
-		}
-		body := r.newest().HousekeepWithin(r.Quota, now)
-		if body == nil {
-			return
-		}
-		r.Propose(*body)
-	}
 }
 
 // urgent reports whether p goes before the writes that wait. A read is cheap, and
@@ -269,6 +242,9 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 			return
 		}
 		r.answer(from, req, verdict, body != nil)
+		if p.Command.Kind == store.KindGrant {
+			r.payForGrant()
+		}
 	}
 }
 
