@@ -31,7 +31,7 @@ const (
 // A tenure is a reader's use of an old state.
 type tenure struct {
 	base      *store.State // only its keys
-	published int64 // History's, when base was the newest
+	published int64        // History's, when base was the newest
 	began     time.Time
 
 	// History's lock guards these.
