@@ -69,9 +69,7 @@ func (p *packer) packLike(ring *crypt.Ring, c head.Chunk, records []entry.Record
 	l.Summary = int64(len(p.object))
 	if rawBytes >= max(summaryGain*summaryBytes, blockBytes) {
 		for i, r := range records {
-			if p.block = codec.AppendBytes(p.block, r.Summary()); len(p.block) >= blockBytes || i == len(records)-1 {
-				p.endBlock()
-			}
+			p.appendSummary(r.Entry, i == len(records)-1, blockBytes)
 		}
 	}
 
@@ -85,6 +83,12 @@ func (p *packer) packLike(ring *crypt.Ring, c head.Chunk, records []entry.Record
 	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
 	l.Bytes = int64(len(p.object))
 	return &table{chunks: []layout{l}, keys: packedKeys}
+}
+
+func (p *packer) appendSummary(e *entry.Entry, last bool, blockBytes int) {
+	if p.block = codec.AppendBytes(p.block, e.Summary()); len(p.block) >= blockBytes || last {
+		p.endBlock()
+	}
 }
 
 // omitted returns the Omitted of the chunk that holds the records.

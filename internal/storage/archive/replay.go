@@ -178,26 +178,41 @@ func (r *restorer) readRun(ctx context.Context, c queuedChunk, after entry.Index
 }
 
 // walkSummaries is walkChunk for c's summaries. yield must not keep the entries.
-func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*entry.Entry)) (err error) {
+func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*entry.Entry)) error {
+	at := c.After
+	err := decodeSummaries(sections, func(e *entry.Entry) error {
+		if !e.Follows(at) {
+			return errDiverged
+		}
+		at = e.Position
+		yield(e)
+		return nil
+	})
+	if err != nil || at != c.Last {
+		return a.brokenChain(c)
+	}
+	return nil
+}
+
+// decodeSummaries passes yield each entry, in the same memory, until either fails.
+func decodeSummaries(sections []section, yield func(*entry.Entry) error) (err error) {
 	var (
 		raw []byte
 		e   entry.Entry
 	)
-	at := c.After
 	for _, s := range sections {
 		if raw, err = s.unpack(raw); err != nil {
-			return a.damaged(objname.Chunk(c), err)
+			return err
 		}
-		for r := codec.NewReader(raw); r.Len() > 0; at = e.Position {
-			if _, err := e.DecodeSummary(r.Bytes()); err != nil || !e.Follows(at) {
-				return a.brokenChain(c)
+		for r := codec.NewReader(raw); r.Len() > 0; {
+			if _, err := e.DecodeSummary(r.Bytes()); err != nil {
+				return err
 			}
-			yield(&e)
+			if err := yield(&e); err != nil {
+				return err
+			}
 		}
 		maybeYield(len(raw))
-	}
-	if at != c.Last {
-		return a.brokenChain(c)
 	}
 	return nil
 }

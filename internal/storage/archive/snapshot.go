@@ -99,13 +99,17 @@ func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
 	l := partLayout{firstKey: keys[0].Key, tableAt: int64(len(p.object))}
 	p.object = appendSection(p.ring, p.object, p.name, table)
 	l.keysAt = int64(len(p.object))
+	p.appendKeys(keys, blockBytes)
+	l.bytes = int64(len(p.object))
+	return l
+}
+
+func (p *packer) appendKeys(keys []*entry.KeyValue, blockBytes int) {
 	for i, kv := range keys {
 		if p.block = entry.AppendVersion(codec.AppendBytes(p.block, kv.Key), kv); len(p.block) >= blockBytes || i == len(keys)-1 {
 			p.endBlock()
 		}
 	}
-	l.bytes = int64(len(p.object))
-	return l
 }
 
 func decodeValueBlocks(s section) (blocks []valueBlock, err error) {

@@ -44,6 +44,7 @@ type segment struct {
 	file      *os.File     // is nil beyond Options.FilesMax, and each read then opens it
 	diskBytes atomic.Int64 // of both files
 	written   atomic.Int64 // bytes of records
+	synced    atomic.Int64 // of those
 	sealed    atomic.Bool
 	doubted   atomic.Bool  // it has lost a record since the last marking began
 	cutTo     atomic.Int64 // its size when it was last found too short
@@ -228,6 +229,7 @@ func (c *Cache) loadSegment(path string) {
 	}
 	size := max(0, fileBytes(path+recordsSuffix))
 	s.written.Store(size)
+	s.synced.Store(size) // or the kernel soon will have
 	s.diskBytes.Store(size + int64(len(listings)))
 	for ; len(listings) >= listingBytes; listings = listings[listingBytes:] {
 		k, p := readListing(listings, s.number)

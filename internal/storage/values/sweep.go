@@ -173,6 +173,7 @@ func (c *Cache) rewrite(ctx context.Context, segments []*segment) {
 		if !r.move(ctx, survivors[s.number]) {
 			return
 		}
+		c.syncFiles()
 		c.remove(s)
 		r.pause(ctx)
 	}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"unsafe"
+
+	"github.com/cairn-kv/cairn/internal/base/writeback"
 )
 
 // ErrInUse says that another process has the data directory.
@@ -38,6 +40,9 @@ type FS interface {
 type File interface {
 	io.WriterAt
 	io.Closer
+	// WriteBehind is WriteAt for bulk work on a file that was created. It hands the bytes to the
+	// disk a little at a time, so that no sync of the log waits behind them.
+	WriteBehind(b []byte, at int64) error
 	Truncate(size int64) error
 	// Sync makes the file's contents and size durable.
 	Sync() error
@@ -175,6 +180,8 @@ func (osFS) Rename(from, to string) error         { return os.Rename(from, to) }
 func (osFS) Remove(path string) error             { return os.Remove(path) }
 
 type osFile struct{ *os.File }
+
+func (f osFile) WriteBehind(b []byte, at int64) error { return writeback.WriteAt(f.File, b, at) }
 
 // A directFile writes past the page cache, from memory that starts at a block's boundary.
 type directFile struct {

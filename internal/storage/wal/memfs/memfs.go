@@ -339,6 +339,11 @@ func (h handle) do(op string, run func()) error {
 	})
 }
 
+func (h handle) WriteBehind(b []byte, at int64) error {
+	_, err := h.WriteAt(b, at)
+	return err
+}
+
 func (h handle) WriteAt(b []byte, at int64) (int, error) {
 	err := h.do("WriteAt", func() {})
 	if err != nil {
