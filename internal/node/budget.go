@@ -50,6 +50,8 @@ type budget struct {
 	quoteBytes     int64
 	valueBytes     int64
 	replacedBytes  int64
+	trailBytes     int64
+	heldBytes      int64
 	// doubt is why the default of --memory-bytes may be more than the node can have.
 	doubt error
 }
@@ -83,6 +85,10 @@ func (c *Config) splitMemory() {
 	if c.MemoryBytes >= roomyNodeBytes {
 		c.budget.replacedBytes = 128 * mib
 	}
+
+	// The log keeps recent records for the checkpoint. One flush may bring it a whole backlog.
+	c.budget.trailBytes = share(128, 64*mib)
+	c.budget.heldBytes = 2*c.budget.trailBytes + defaultBacklogBytes(c.MemoryBytes)
 
 	// To and from the bucket, and the other nodes.
 	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(64, 16*mib))
@@ -132,11 +138,14 @@ func (c *Config) limitsFor(node capacity) (q store.Quota, backlogBytes int64) {
 	// The log and the history that was read from the bucket need the rest of the disk.
 	q.Bytes = cmp.Or(c.QuotaBytes, max(node.diskBytes/2, q.MemoryBytes))
 	q.DeletionBytes = max(memoryBytes/32, int64(c.API.MaxRequestBytes))
-	backlogBytes = min(memoryBytes/8, 1536*mib)
+	return q, cmp.Or(c.budget.backlogGiven, defaultBacklogBytes(memoryBytes))
+}
+
+func defaultBacklogBytes(memoryBytes int64) int64 {
 	if memoryBytes < smallNodeBytes {
-		backlogBytes /= 2
+		return memoryBytes / 16
 	}
-	return q, cmp.Or(c.budget.backlogGiven, backlogBytes)
+	return min(memoryBytes/8, 1536*mib)
 }
 
 // defaultMemory returns the limit of the process's cgroup, or the machine's memory if

@@ -18,7 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
-// The keys are in the bucket and in the nodes' memory, and on no disk. So before a node stops it makes
+// A disk has only a cache of the keys, and may be thrown away once its node has stopped. So before a node stops it makes
 // sure that it does not have the last copy. As a rule another node says that it stays and has everything,
 // once it has read its values. If none does, it checks the bucket, and goes on working while that is repaired.
 

@@ -58,8 +58,8 @@ func (m *member) watchOwnDisk(ctx context.Context) {
 		if err != nil || state == nil {
 			return // a disk that is really failing is reported by the log's writes
 		}
-		// The cached values give way by themselves.
-		free += m.history.ValueStats().DiskBytes - m.Status().BacklogBytes
+		// The cached values and the checkpoint give way by themselves.
+		free += m.history.ValueStats().DiskBytes + m.checkpoint.DiskBytes() - m.Status().BacklogBytes
 		room := roomIn(free, state)
 		if m.ownDisk.Store(&room); room.PutBytes < 0 {
 			alarm.Do(func() {

@@ -55,12 +55,15 @@ func (m *member) tendSpill() {
 	if err != nil {
 		return // a disk that is really failing is reported by the log's writes
 	}
-	// The local log may grow by a whole backlog in memory, and need as much again to be written afresh.
-	room := measureRoom(m.spill.Chunks(), spare-diskReserveBytes-2*m.limits().BacklogBytesMax, time.Now())
+	// The checkpoint gives way by itself.
+	room := measureRoom(m.spill.Chunks(), spare+m.checkpoint.DiskBytes()-diskReserveBytes-m.logReserveBytes(), time.Now())
 	if old := m.room.Swap(&room); old == nil || old.Full != room.Full {
 		m.do(func() { m.replica.DiskFull = room.Full })
 	}
 }
+
+// logReserveBytes lets the local log grow by a whole backlog in memory, and have as much again to be written afresh.
+func (m *member) logReserveBytes() int64 { return 2 * m.limits().BacklogBytesMax }
 
 // mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
 func (m *member) mendSpill(ctx context.Context) {

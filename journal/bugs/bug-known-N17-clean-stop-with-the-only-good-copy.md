@@ -54,3 +54,6 @@ Even when finished it would only narrow the bug. If no upload waits for the disk
 Also left would be a leader's lost disk, a new leader that is still downloading, a power cut, a change of key, a disk with little room, and a single node whose bucket is on its own disk.
 
 **Test.** `TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket` in test/faults.
+
+**The rest, fixed.** Each node now keeps a checkpoint of its keys, and its log waits for that: [920](../920-a-checkpoint-on-each-disk.md). It copies no object, so no upload waits and a follower needs no download.
+The marked test passes unchanged. `TestKilledNodesMendABucketThatHasLostEveryObject` has the cases of the tables above, the leader's lost disk among them, and the simulation has power cuts.

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A quiet cluster has no load, so no client leads it to any damage.
@@ -323,7 +322,6 @@ func TestTheLastNodeExitsCleanlyOnlyOnceItHasReadAllOfASlowBucket(t *testing.T) 
 }
 
 func TestNodesThatAreKilledBeforeTheyNoticeDamageComeBackWithTheirKeys(t *testing.T) {
-	known.SlowBug(t, "known-N17", "waiting for .* to be ready")
 	q := beginQuiet(t, forgetful...)
 	q.put(8000, "a", "b", "c")
 	together(q.cluster.Nodes(), (*cluster.Node).Kill)

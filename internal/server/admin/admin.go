@@ -91,6 +91,8 @@ type Sources struct {
 	Calls func() []grpcserver.Counts
 	// History, unless it is nil, says what that holds in memory.
 	History func() history.Memory
+	// Checkpoint, unless it is nil, returns the bytes of its files, and those that the log holds for it.
+	Checkpoint func() (diskBytes, heldBytes int64)
 	// EarlierTakeovers are those from before the incarnation started.
 	EarlierTakeovers uint64
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.

@@ -68,6 +68,8 @@ func (out emitter) replication(v *nodeState) {
 }
 
 func (out emitter) values(v *nodeState) {
+	out.gauge("checkpoint_disk_bytes", "Bytes that the checkpoint of the keys takes on the local disk. At 0, a restart needs the bucket.", float64(v.checkpointBytes))
+	out.gauge("checkpoint_held_log_bytes", "Bytes of flushed entries that the local log keeps until the checkpoint has them.", float64(v.heldLogBytes))
 	out.gauge("value_cache_disk_bytes", "Bytes that the cache of large values takes on the local disk.", float64(v.values.DiskBytes))
 	out.gauge("value_cache_memory_bytes", "Bytes of values that are in memory because the disk could not take them.", float64(v.values.MemoryBytes))
 	out.emit(prometheus.CounterValue, "value_cache_lost_total", "Values that the cache found damaged or gone, or gave up for want of room.", float64(v.values.Lost), nil)

@@ -24,6 +24,9 @@ type nodeState struct {
 	stuck   bool
 	state   *store.State
 	values  history.ValueStats
+
+	checkpointBytes, heldLogBytes int64
+
 	watches watch.Stats
 	usage   []quota.Usage
 
@@ -64,6 +67,9 @@ func (s *Server) currentState() *nodeState {
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
 		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
+		if sources.Checkpoint != nil {
+			v.checkpointBytes, v.heldLogBytes = sources.Checkpoint()
+		}
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
 		}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/crypt"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
+)
+
+// checkpointFileBytes is about the memory that one file of the checkpoint takes while it is read.
+const checkpointFileBytes = 8 * mib
+
+// openCheckpoint begins to load the state that an earlier process left, while the bucket is being checked.
+func (p *deps) openCheckpoint(key *crypt.Key, local wal.Contents, flushed entry.Position) {
+	p.checkpoint = checkpoint.New(checkpoint.Options{
+		FS: wal.OS, DataDir: p.DataDir, Key: key, Seed: uint64(p.Protocol.Self.Incarnation),
+		BatchBytes: p.budget.trailBytes, HoldBytes: p.budget.heldBytes,
+		Parallelism: min(4*runtime.GOMAXPROCS(0), int(p.budget.transferBytes/checkpointFileBytes)),
+		DiskTimeout: cacheTimeout, Logger: p.logger,
+	}, local)
+	p.checkpoint.Preload(flushed)
+}
+
+// keepCheckpoint writes the checkpoint until ctx ends. A disk that hangs does not keep the node from stopping.
+func (m *member) keepCheckpoint(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		m.checkpoint.Run(ctx, checkpointed{m})
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(cacheTimeout):
+	}
+}
+
+// checkpointed implements checkpoint.Node.
+type checkpointed struct{ *member }
+
+func (m checkpointed) State() *store.State { return m.history.Current() }
+
+func (m checkpointed) Flushed() entry.Index { return m.head.Load().Tip.Index }
+
+// SpareBytes puts the checkpoint after the log, the values, the backlog, and a bucket that is on the same disk.
+func (m checkpointed) SpareBytes() int64 {
+	spare, err := m.diskSpareBytes()
+	if err != nil {
+		return 0
+	}
+	if spare -= diskReserveBytes; len(m.spill.Chunks()) > 0 {
+		spare -= m.logReserveBytes()
+	}
+	if room := m.ownDisk.Load(); room != nil {
+		spare = min(spare, room.PutBytes-m.checkpoint.DiskBytes())
+	}
+	return spare
+}
+
+// KeepValues finds nearly all of them in the cache already, unless the last process was killed or this one is restoring.
+func (m checkpointed) KeepValues(entries []*entry.Entry) {
+	<-m.values.Opened()
+	for _, e := range entries {
+		for i := range e.Changes {
+			if kv := &e.Changes[i]; kv.Value.Large() {
+				m.values.Fill(kv.ValueID(), kv.Value.Bytes())
+			}
+		}
+	}
+	m.values.Sync()
+}
