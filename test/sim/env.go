@@ -179,7 +179,7 @@ func (p *process) Restore(from *store.State, done func(*store.State, head.Versio
 	}
 	p.spawn(func() {
 		p.w.running.parallel = max(pick(p.w.dice, 2, 8, 16, 64), p.w.restoreReadsMin)
-		state, v, err := p.archive.Restore(p.ctx, from)
+		state, v, err := p.restore(from)
 		if p.dead {
 			return
 		}

@@ -221,7 +221,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 		if n.diskFails {
 			n.failDiskAfter(w.IntN(3))
 		}
-		err := write.ApplyTo(p.log)
+		err := write.ApplyTo(p.localLog())
 		if w.chance(0.1) {
 			_ = p.log.Prepare() // a log is correct without it
 		}
@@ -239,7 +239,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 func (p *process) abandonLog() {
 	if n := p.node; p.writing != nil {
 		n.failDiskAfter(p.w.IntN(6))
-		_ = p.writing.ApplyTo(p.log)
+		_ = p.writing.ApplyTo(p.localLog())
 		n.disk.Inject(nil)
 	}
 	p.node.disk.Kill()

@@ -47,6 +47,9 @@ type plan struct {
 	memoryBytes          int64 // beside its live keys
 	diskReserveBytes     int64 // that the backlog leaves to the log
 
+	checkpoints       bool // each node keeps one
+	steadyCheckpoints bool // and none rots or falls behind
+
 	// With datagrams, messages overtake each other and vanish without a stream
 	// breaking. Package transport never does that, but the protocol must not care.
 	datagrams bool

@@ -60,6 +60,7 @@ func drawWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	d := newDice(seed)
 	p := drawPlan(d)
 	p.drawValues(newDice(^seed))
+	p.checkpoints = seed&withCheckpoints != 0
 	adjust(&p)
 	w := newWorld(p, d, trace)
 	w.messages = *messages
