@@ -117,7 +117,7 @@ func decodeEffects(b []byte) (fx effects, err error) {
 	return fx, r.Err()
 }
 
-// applyEffects modifies s, which nobody else has seen yet.
+// applyEffects applies all but the leases. It modifies s, which nobody else has seen yet.
 func (s *State) applyEffects(fx *effects) {
 	if !fx.id.IsZero() {
 		r := newDedupRecord(fx.id, fx.verdict, s.stamp.Clock)
@@ -144,7 +144,6 @@ func (s *State) applyEffects(fx *effects) {
 	if fx.source.Cluster != 0 {
 		s.source = fx.source
 	}
-	s.leases.apply(fx.leases)
 }
 
 // NonceOf returns the nonce of the request that e recorded, or zeros. It is quicker than DedupRecordOf.

@@ -44,19 +44,22 @@ type attachment struct {
 	key   string
 }
 
-// A leaseSize is the size of the entry that would delete a lease's keys. A lease's keys
-// go at one revision and its expiry cannot be refused, so the put that would make
-// that entry too large is refused instead.
-type leaseSize struct {
-	lease int64
-	entrySize
+// A leaseRecord is all that is known under a lease's id, in one place so that a change copies one path. Keys can
+// name a lease that is not alive, as during an import. The record then has only its ID and size.
+type leaseRecord struct {
+	Lease
+	grant grantHash
+	// size is that of the entry that would delete its keys. Those go at one revision and its expiry
+	// cannot be refused, so the put that would make that entry too large is refused instead.
+	size entrySize
 }
 
+func (r *leaseRecord) alive() bool { return r.TTL != 0 }
+
 type leaseTable struct {
-	byID     tree[Lease]
-	byExpiry tree[Lease]
+	byID     tree[leaseRecord]
+	byExpiry tree[Lease] // the leases that are alive
 	attached tree[attachment]
-	sizes    tree[leaseSize] // of the leases that have keys
 }
 
 func byID(a, b Lease) int { return cmp.Compare(a.ID, b.ID) }
@@ -79,8 +82,17 @@ func byLeaseAndKey(a, b attachment) int {
 	return strings.Compare(a.key, b.key)
 }
 
+func (t *leaseTable) record(id int64) leaseRecord {
+	r, _ := t.byID.get(func(r leaseRecord) int { return cmp.Compare(r.ID, id) })
+	r.ID = id
+	return r
+}
+
 func (t *leaseTable) get(id int64) (Lease, bool) {
-	return t.byID.get(func(l Lease) int { return cmp.Compare(l.ID, id) })
+	if r := t.record(id); r.alive() {
+		return r.Lease, true
+	}
+	return Lease{}, false
 }
 
 // countKeys returns how many keys are attached to a lease, without visiting them.
@@ -90,10 +102,12 @@ func (t *leaseTable) countKeys(id int64) int {
 	return through - before
 }
 
-func (t *leaseTable) size(id int64) entrySize {
-	found, _ := t.sizes.get(func(s leaseSize) int { return cmp.Compare(s.lease, id) })
-	return found.entrySize
+// hasMoreKeys reports whether a lease has more than so many keys. Its size usually tells.
+func (t *leaseTable) hasMoreKeys(id int64, keys int) bool {
+	return t.size(id).changes > int64(keys)*deletionOverheadBytes && t.countKeys(id) > keys
 }
+
+func (t *leaseTable) size(id int64) entrySize { return t.record(id).size }
 
 // A leaseGrowth is how much some changes add to the size of each lease.
 type leaseGrowth map[int64]entrySize
@@ -106,17 +120,6 @@ func (g leaseGrowth) add(old, current *entry.KeyValue) {
 	if current != nil && current.Lease != 0 {
 		g[current.Lease] = g[current.Lease].plus(deletionSize(current))
 	}
-}
-
-func (t *leaseTable) grow(growth leaseGrowth) {
-	var edits []edit[leaseSize]
-	for id, more := range growth {
-		if more != (entrySize{}) {
-			size := t.size(id).plus(more)
-			edits = append(edits, edit[leaseSize]{leaseSize{id, size}, size == entrySize{}})
-		}
-	}
-	t.sizes = t.sizes.with(edits, func(a, b leaseSize) int { return cmp.Compare(a.lease, b.lease) }, nil)
 }
 
 // overfillsLease reports whether changes would leave some lease too large for one entry.
@@ -137,14 +140,37 @@ func (s *State) overfillsLease(quota Quota, changes []entry.KeyValue) bool {
 	return false
 }
 
-func (t *leaseTable) apply(edits []edit[Lease]) {
-	var queue []edit[Lease]
-	t.byID = t.byID.with(edits, byID, func(old, current Lease) {
-		if old.ID != 0 {
-			queue = append(queue, edit[Lease]{item: old, remove: true})
+// apply makes an entry's edits, and notes its growth, which it uses up. A lease that is new is noted as made by grant.
+func (t *leaseTable) apply(edits []edit[Lease], grant grantHash, growth leaseGrowth) {
+	records := make([]edit[leaseRecord], 0, len(edits)+len(growth))
+	put := func(r leaseRecord) {
+		r.size = r.size.plus(growth[r.ID])
+		delete(growth, r.ID)
+		records = append(records, edit[leaseRecord]{r, !r.alive() && r.size == entrySize{}})
+	}
+	for _, e := range lastEdits(edits, func(a, b edit[Lease]) int { return byID(a.item, b.item) }) {
+		r := t.record(e.item.ID)
+		if !r.alive() {
+			r.grant = grant
 		}
-		if current.ID != 0 {
-			queue = append(queue, edit[Lease]{item: current})
+		r.Lease = e.item // which is only an ID if it is removed
+		put(r)
+	}
+	for id, more := range growth {
+		if more != (entrySize{}) {
+			put(t.record(id))
+		}
+	}
+	var queue []edit[Lease]
+	t.byID = t.byID.with(records, func(a, b leaseRecord) int { return cmp.Compare(a.ID, b.ID) }, func(old, current leaseRecord) {
+		if old.Lease == current.Lease {
+			return
+		}
+		if old.alive() {
+			queue = append(queue, edit[Lease]{item: old.Lease, remove: true})
+		}
+		if current.alive() {
+			queue = append(queue, edit[Lease]{item: current.Lease})
 		}
 	})
 	t.byExpiry = t.byExpiry.with(queue, byExpiry, nil)
@@ -216,7 +242,9 @@ func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
 // endLease adds the end of a lease to fx, and returns the deletions of its keys.
 func (s *State) endLease(id int64, fx *effects) (deletions []entry.KeyValue) {
 	fx.leases = []edit[Lease]{{item: Lease{ID: id}, remove: true}}
-	deletions = slices.Grow(deletions, s.leases.countKeys(id))
+	if s.leases.hasMoreKeys(id, fanout) {
+		deletions = make([]entry.KeyValue, 0, s.leases.countKeys(id))
+	}
 	for key := range s.LeaseKeys(id) {
 		deletions = append(deletions, entry.KeyValue{Key: key})
 	}

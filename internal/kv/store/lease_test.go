@@ -151,7 +151,7 @@ func TestALeaseTakesNoMoreThanOneRevisionCanDelete(t *testing.T) {
 			if l.pass(11_000); l.Keys() != 1 || l.Revision() != before+1 {
 				t.Fatalf("the expiry took %d revisions and left %d keys", l.Revision()-before, l.Keys())
 			}
-			if l.pass(100_000); l.leases.sizes.len() != 0 {
+			if l.pass(100_000); l.leases.byID.len() != 0 {
 				t.Error("the sizes outlive their leases")
 			}
 		})

@@ -89,6 +89,7 @@ func decodeMeta(meta []byte) (*State, error) {
 		return nil, err
 	}
 	s.applyEffects(&fx)
+	s.leases.apply(fx.leases, unknownGrant, nil)
 	s.eras = s.eras[len(s.eras)-1:] // any number of policies may have come between the initial one and this
 	return s, nil
 }
@@ -112,6 +113,6 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 		attached = append(attached, leased[id]...)
 	}
 	s.keys, s.leases.attached = newKeyTable(keys, s.resident), newTree(attached)
-	s.leases.grow(growth)
+	s.leases.apply(nil, unknownGrant, growth)
 	return nil
 }

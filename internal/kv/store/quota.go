@@ -42,7 +42,7 @@ type Quota struct {
 type usage struct{ bytes, memory int64 }
 
 func (s *State) usage() usage {
-	u := usage{s.bytes, s.memory + int64(s.leases.byID.len())*leaseOverheadBytes}
+	u := usage{s.bytes, s.memory + int64(s.leases.byExpiry.len())*leaseOverheadBytes}
 	if s.policy != nil { // or s has only keys
 		u.memory += s.policy.MemoryBytes()
 	}

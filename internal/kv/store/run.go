@@ -243,10 +243,12 @@ func (s *State) ApplyRun(r *Run) *State {
 	next := *s
 	for _, piece := range r.steps {
 		for steps := codec.NewReader(piece); steps.Len() > 0; {
-			next.advance(readRunEntry(&steps))
+			next.advance(readRunEntry(&steps), nil)
 		}
 	}
-	next.editKeys(r.edits(), nil)
+	growth := leaseGrowth{}
+	next.editKeys(next.Revision(), r.edits(), nil, growth)
+	next.leases.apply(nil, unknownGrant, growth)
 	next.vacancies = vacancyTable{since: next.Revision()} // a run does not show the keys that came and went
 	return &next
 }

@@ -34,6 +34,7 @@ func (seed *Seed) State() (*State, error) {
 		fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(s.stamp, l.ID, max(l.TTL, LeaseTTLMin))})
 	}
 	s.applyEffects(&fx)
+	s.leases.apply(fx.leases, unknownGrant, nil)
 	keys := slices.SortedFunc(slices.Values(seed.Keys), byKey)
 	written := map[int64]int{} // how many large values each revision has
 	for i, kv := range keys {

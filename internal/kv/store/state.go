@@ -43,7 +43,6 @@ type State struct {
 	resident   int64 // the same, without the large values
 	memory     int64 // what the keys count as against Quota.MemoryBytes
 	leases     leaseTable
-	grants     tree[grantRecord]
 	requests   requestTable
 	vacancies  vacancyTable
 	policy     *auth.Policy
@@ -116,8 +115,9 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.Record {
 	mustFollow(e, s.position)
 	record := entry.Record{Entry: e}
-	next.advance(runEntry{e.Position, e.WithoutTiming(), e.JumpTo, e.Effects})
+	step := runEntry{e.Position, e.WithoutTiming(), e.JumpTo, e.Effects}
 	if len(e.Changes) == 0 {
+		next.advance(step, nil)
 		return record
 	}
 	record.Previous = stock.Previous(e)
@@ -135,11 +135,12 @@ func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.R
 		}
 		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
-	if inOrder {
-		next.editKeys(edits, record.Previous)
-	} else {
-		next.editKeys(lastKeyEdits(edits), nil)
+	replaced, growth := record.Previous, leaseGrowth{}
+	if !inOrder {
+		edits, replaced = lastKeyEdits(edits), nil
 	}
+	next.editKeys(e.Revision, edits, replaced, growth)
+	next.advance(step, growth)
 	return record
 }
 
@@ -153,7 +154,7 @@ func strictlyAscending(changes []entry.KeyValue) bool {
 }
 
 // advance, like editKeys, modifies s, which nobody else has seen yet.
-func (s *State) advance(e runEntry) {
+func (s *State) advance(e runEntry, growth leaseGrowth) {
 	fx, err := decodeEffects(e.effects)
 	if err != nil {
 		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
@@ -167,16 +168,17 @@ func (s *State) advance(e runEntry) {
 	if e.jumpTo != 0 {
 		fx.compacts, fx.compactTo = true, e.jumpTo
 	}
-	s.noteGrants(&fx)
 	s.applyEffects(&fx)
+	if len(fx.leases)+len(growth) > 0 {
+		s.leases.apply(fx.leases, grantOf(fx.id), growth)
+	}
 }
 
 // editKeys makes edits, which are in key order, one to a key. It fills replaced, unless
-// that is nil, with the old version of each.
-func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
+// that is nil, with the old version of each. It leaves the leases' growth for its caller to apply.
+func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyValue, growth leaseGrowth) {
 	var attachments []edit[attachment]
 	var vacated []edit[vacancy]
-	growth := leaseGrowth{}
 	s.keys.edit(edits, s.resident, func(old, current *entry.KeyValue) {
 		if len(replaced) > 0 {
 			replaced[0], replaced = old, replaced[1:]
@@ -190,11 +192,10 @@ func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 		attachments = appendReattachment(attachments, old, current)
 		growth.add(old, current)
 		if old != nil && current == nil && isPlace(old) {
-			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), s.Revision()}})
+			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), revision}})
 		}
 	})
-	s.vacancies.add(vacated, s.Revision())
-	s.leases.grow(growth)
+	s.vacancies.add(vacated, revision)
 	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
 }
 
