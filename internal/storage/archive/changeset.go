@@ -37,7 +37,7 @@ func (s *ChangeSet) Add(records []entry.Record) {
 		for i := range r.Changes {
 			start := len(s.keys)
 			s.keys = append(s.keys, r.Changes[i].Key...)
-			s.changes = append(s.changes, keyedChange{changeOf(&r.Changes[i]), start, len(s.keys)})
+			s.changes = append(s.changes, keyedChange{ChangeOf(&r.Changes[i]), start, len(s.keys)})
 		}
 	}
 }

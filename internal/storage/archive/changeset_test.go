@@ -28,7 +28,7 @@ func TestAChangeSetGivesKeysInOrderAndEachKeysChangesOldestFirst(t *testing.T) {
 		for revision := range random.Int64N(1 << random.IntN(12)) {
 			kv := entry.KeyValue{Key: keys[random.IntN(len(keys))], ModRevision: revision, Version: random.Int64N(3)}
 			s.Add([]entry.Record{{Entry: &entry.Entry{Body: entry.Body{Changes: []entry.KeyValue{kv}}}}})
-			want[string(kv.Key)] = append(want[string(kv.Key)], changeOf(&kv))
+			want[string(kv.Key)] = append(want[string(kv.Key)], ChangeOf(&kv))
 		}
 		left := slices.Sorted(maps.Keys(want))
 		for key, changes := range s.ByKey() {

@@ -27,7 +27,8 @@ type Change struct {
 	Kind     Kind
 }
 
-func changeOf(kv *entry.KeyValue) Change {
+// ChangeOf returns the change that made kv.
+func ChangeOf(kv *entry.KeyValue) Change {
 	switch kv.Version {
 	case 0:
 		return Change{kv.ModRevision, Deleted}

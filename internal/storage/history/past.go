@@ -333,11 +333,18 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 		}
 	}
 	restart := func() { first = map[string]archive.Change{} }
-	err := h.withManifests(v.ctx, v.revision+1, through, restart, func(m head.Manifest, from, through int64) error {
+	// The index begins at the compaction, and the revisions just before that may be in memory alone.
+	flushed, unflushed := h.splitAtBucket(v.revision+1, through)
+	err := h.withManifests(v.ctx, v.revision+1, flushed, restart, func(m head.Manifest, from, through int64) error {
 		return h.archive.Keys(v.ctx, m, from, through, note)
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, record := range unflushed {
+		for i := range record.Changes {
+			note(record.Changes[i].Key, []archive.Change{archive.ChangeOf(&record.Changes[i])})
+		}
 	}
 	if slices.Contains(seen, false) {
 		return nil, store.Compacted
@@ -348,6 +355,23 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 	}
 	slices.SortFunc(keys, func(a, b changedKey) int { return bytes.Compare(a.key, b.key) })
 	return keys, nil
+}
+
+// splitAtBucket divides the revisions from one through another. It returns the last that must be
+// sought in the bucket or the spill, and the records of the rest.
+func (h *History) splitAtBucket(from, through int64) (flushed int64, unflushed []entry.Record) {
+	spilled := h.archive.Spilled().Tip.Revision
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	flushed = min(through, max(from-1, h.recent.from-1, h.head.Manifest.Tip.Revision, spilled))
+	for next := flushed + 1; next <= through; next = flushed + 1 + int64(len(unflushed)) {
+		records, _ := h.recent.since(next)
+		if len(records) == 0 {
+			return through, nil
+		}
+		unflushed = append(unflushed, records[:min(int64(len(records)), through+1-next)]...)
+	}
+	return flushed, unflushed
 }
 
 // A batch holds back keys on their way to a reader, so that the old versions
