@@ -137,6 +137,10 @@ func TestAStoredIDGivesTheFirstResponseUntilItIsTooOld(t *testing.T) {
 		}
 	}
 	node.Pass(time.Hour)
+	if _, err := connect(t, node, nil).Put(t.Context(), "other", ""); err != nil { // until a key changes, nothing is forgotten
+		t.Fatal(err)
+	}
+	node.Pass(time.Second)
 	if _, err := c.Resolve(t.Context(), id); !errors.Is(err, client.ErrTooOld) {
 		t.Errorf("resolving an hour later got %v", err)
 	}
@@ -144,7 +148,7 @@ func TestAStoredIDGivesTheFirstResponseUntilItIsTooOld(t *testing.T) {
 	if _, unknown := errors.AsType[*client.UnknownError](err); !unknown {
 		t.Errorf("repeating an hour later got %v", err)
 	}
-	if response, err := c.Put(t.Context(), "key", "fresh"); err != nil || response.Header.Revision != 3 {
+	if response, err := c.Put(t.Context(), "key", "fresh"); err != nil || response.Header.Revision != 4 {
 		t.Errorf("a fresh write from a client that has seen nothing since got %v, %v", response, err)
 	}
 }

@@ -371,6 +371,7 @@ Each is true of the commits that it names.
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
 - [406](406-blocks-of-revisions.md) Blocks of revisions
 
+- [935](935-what-a-repeat-may-see.md) What a repeat may see, and who wrote an entry
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
 - [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
 - [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows

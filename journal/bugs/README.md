@@ -414,7 +414,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ledger-5](bug-ledger-5-ready-before-the-backlog-has-drained.md) Every node was ready while the bucket had none of an outage's writes
 - [ledger-6](bug-ledger-6-a-young-revision-was-called-compacted.md) A read-only node said that the newest revision was compacted
 - [moves-10](bug-moves-10-a-closed-original-in-use.md) Two ways to go on using an original that has moved
-- [weakened-a18](bug-weakened-a18-a-refusal-and-other-users.md) A refusal under an id spoke only of one user's copies (open in part)
+- [weakened-a18](bug-weakened-a18-a-refusal-and-other-users.md) A refusal under an id spoke only of one user's copies
 - [ledger-2](bug-ledger-2-a-node-without-its-log-never-exits.md) A node that lost its data directory in an outage never exited
 - [drills-3](bug-drills-3-a-small-skew-passed-for-the-present.md) With a clock a little behind, a backup or a restore passed without confirmed writes
 - [drills-4](bug-drills-4-a-move-back-kept-a-retired-key.md) After a move back, a recovery asked for a key that had been destroyed
@@ -457,7 +457,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [waits-3](bug-waits-3-discovered-nodes-swap-addresses.md) A proxy used no node after those that it had discovered swapped addresses
 - [waits-4](bug-waits-4-an-error-says-applied-and-refused.md) One error said both that a write was applied and that it was refused
 - [waits-5](bug-waits-5-a-watch-in-no-account.md) A stream's first watch passed over the error of finding its account
-- [weakened-a20](bug-weakened-a20-a-repeat-after-a-compaction.md) A repeat of a transaction whose reads had been compacted got no response (open in part)
+- [weakened-a20](bug-weakened-a20-a-repeat-after-a-compaction.md) A repeat of a transaction whose reads had been compacted got no response
 - [doors-7](bug-doors-7-readers-left-a-new-node.md) Clients that read serializably did not spread onto a new node
 - [keeps-1](bug-keeps-1-a-chunk-under-the-mount-point.md) A head named a chunk that was put under the mount point
 - [paths-1](bug-paths-1-a-paused-reader-keeps-its-accounts-room.md) A paused client keeps its account's room for responses
@@ -493,7 +493,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [homes-2](bug-homes-2-one-404-in-the-stores-own-form.md) One passing 404 in the store's own form ended a node or a backup
 - [homes-3](bug-homes-3-an-import-waited-for-room-for-ever.md) `cairn import --follow` waited for ever for room
 - [unrestored-1](bug-unrestored-1-a-stop-before-the-first-restore.md) A node that was stopped as it started exited with 0, and had the only copy
-- [audit-2](bug-audit-2-an-idle-cluster-forgets-an-id.md) An idle cluster forgets a request id (open)
+- [audit-2](bug-audit-2-an-idle-cluster-forgets-an-id.md) An idle cluster forgets a request id
 - [audit-3](bug-audit-3-voters-without-their-volumes.md) Voters whose volumes had been moved answered reads with the past
 - [audit-4](bug-audit-4-an-heir-gave-up-its-reads.md) An heir gave up its reads after the outage lease
 - [audit-5](bug-audit-5-a-write-that-committed-after-its-time.md) `--time` takes a write that committed only after that time
@@ -527,6 +527,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [rounds-2](bug-rounds-2-a-backup-reports-on-top-of-damage.md) `cairn backup` reports revisions that rest on a damaged object of its own (open)
 - [rounds-3](bug-rounds-3-a-restore-vouches-for-an-old-backup.md) a restore from a backup of 13136ef0 claims to have all that was reported (open)
 - [seeds-1, seeds-2](bug-seeds-1-two-seeds-that-fail.md) Two seeds of the simulation fail (open)
-- [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision (open)
-- [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign` (open)
+- [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision
+- [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign`
 - [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met

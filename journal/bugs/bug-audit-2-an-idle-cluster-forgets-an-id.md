@@ -1,4 +1,4 @@
-# audit-2: an idle cluster forgets a request id (open)
+# audit-2: an idle cluster forgets a request id
 
 **Found by** an independent check of the promises, with real processes. 13136ef0 does the same.
 
@@ -18,3 +18,7 @@ A `Lock` or `Campaign` with an id that had waited for hours would then be told `
 **Left to try.** The same rule, with `acquireOnce` going on with its place when the put's response is gone, and without waiting for the bucket in an outage.
 
 **Test.** `TestNoRequestIsForgottenWhileNoKeyChanges` in internal/kv/store is marked.
+
+## The ending
+
+Fixed by [935](../935-what-a-repeat-may-see.md). The test is unmarked, and a repeated lock no longer needs its put's response.

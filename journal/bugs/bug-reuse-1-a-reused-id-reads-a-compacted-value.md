@@ -35,3 +35,8 @@ A node that lacks both the policy and a digest tells an honest repeat only its r
 
 **Tests.** `TestAReusedIDShowsNoValueThatWasCompactedBeforeItsUserMightReadIt` and `TestARestartedNodeShowsACompactedValueOnlyToTheRequestThatReadIt` in internal/server/etcdapi failed before.
 `TestOnlyAUserWhoHadTheRightIsShownACompactedRevision` in internal/kv/store has the snapshots, the old receipts and a shared digest.
+
+## The ending
+
+The policies and the short digest are replaced by [935](../935-what-a-repeat-may-see.md), which also ends sight-1 and sight-2. These failed before, in internal/server/etcdapi:
+`TestAReusedIDShowsNoCompactedValueWhileAuthenticationIsOff`, `TestARepeatGetsItsResponseThoughItsFirstCopyCameBeforeAuthentication` and `TestARepeatedLockKeepsItsPlaceThoughTheHistoryOfItsPutIsGone`.

@@ -1,4 +1,4 @@
-# tallow-4: A repeat just after a compaction is told only its revision (open)
+# tallow-4: A repeat just after a compaction is told only its revision
 
 **Found by** an independent check of the promises, with real processes.
 
@@ -7,3 +7,7 @@
 **Cause,** from reading. `AtCompacted` asks the bucket for all changes up to the compaction, though the last are only in memory.
 
 **Left to try.** Take those from memory, as `eachChange` does. No fix is in, and no test shows it.
+
+## The ending
+
+The cause was as read. A view of the past now takes the revisions that the bucket lacks from memory. `TestARepeatJustAfterACompactionGetsItsResponse` in internal/server/etcdapi failed before.

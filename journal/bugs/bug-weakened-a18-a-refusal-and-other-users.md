@@ -1,4 +1,4 @@
-# weakened-a18: a refusal under an id spoke only of one user's copies (open in part)
+# weakened-a18: a refusal under an id spoke only of one user's copies
 
 **Found by** a review of pages that disagree. Promise 26 says that a refusal speaks for every copy.
 
@@ -14,3 +14,7 @@
 They look alike. To call every such denial unknown would hide `permission denied` in plain use. Package `client` and the proxy send no such ids of their own.
 
 **Tests.** In internal/server/etcdapi, `TestADenialUnderAnIDSpeaksForOtherUsersCopies` failed before. `TestADenialUnderAnIDThatNamesNobodySpeaksForAnotherUsersLaterCopy` is marked.
+
+## The ending
+
+Fixed by [935](../935-what-a-repeat-may-see.md): the denial calls off the later copy. The stranger of the second run could already do that with `Resolve`. The test is unmarked.

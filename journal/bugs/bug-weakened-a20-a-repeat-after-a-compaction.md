@@ -1,4 +1,4 @@
-# weakened-a20: a repeat of a transaction whose reads had been compacted got no response (open in part)
+# weakened-a20: a repeat of a transaction whose reads had been compacted got no response
 
 **Found by** a review of limits that had been added to the promises, and then run with real processes.
 
@@ -15,3 +15,9 @@
 A user who has lost the right to the keys must not see them.
 
 **Tests.** Two cases of `TestARepeatAfterACompactionLearnsItsOutcome` in internal/server/etcdapi expected the fault. They now demand the first response, and failed before.
+
+## The ending
+
+Fixed by [935](../935-what-a-repeat-may-see.md): a copy that reads what the first one read is shown any revision that the bucket has. The test is unmarked.
+
+Two cases stay, as exceptions to promise 27. A user who has lost the right must not see the keys. And no node can show what the bucket has dropped, which within an id's ten minutes takes a `--restore-period` that is shorter.

@@ -37,8 +37,8 @@ const kindHasRevision = 0x80
 
 // A Command is a request that only the leader can decide.
 //
-// A transaction has a Revision only if it puts a place in a lock or an election, compares that key first, and has no
-// other branch. Its compares then also fail if the key may have been deleted since that revision.
+// A transaction has a Revision only if all that it does is to put a place in a lock or an election. If that key may have
+// changed since, its compares fail. One without compares is refused as Overtaken, which leaves its id for another try.
 type Command struct {
 	Kind     Kind
 	Txn      *pb.TxnRequest
@@ -197,6 +197,8 @@ type Proposal struct {
 	// Digest is zero unless the id names no sender, so that other copies may be taken for other users.
 	Digest Digest
 	Caller auth.Caller
+	// NoClientID says that ID, if any, is a node's own. No other request can come under it, so its receipt needs no sight.
+	NoClientID bool
 }
 
 // A Digest tells the copies of a request from another user's request under the same id. It is a hash
@@ -208,6 +210,9 @@ const digestPrivate Digest = 1
 // Digest returns the same for every copy of a request, whichever node made c of it.
 func (c Command) Digest(private bool) Digest {
 	c.Margin, c.encoded = 0, nil // two encoders may make different bytes of one transaction
+	if c.Kind == KindTxn {
+		c.Revision = 0
+	}
 	if c.Auth != nil {
 		unsalted := *c.Auth
 		unsalted.Secret, c.Auth = nil, &unsalted
@@ -225,12 +230,14 @@ const (
 	proposalRepeat = 1 << iota
 	proposalHasCaller
 	proposalHasDigest
+	proposalNoClientID
 )
 
 // Append appends p's encoding, which runs to the end of whatever contains it.
 func (p Proposal) Append(b []byte) []byte {
 	hasCaller := p.Caller != auth.Caller{}
-	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest)
+	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest) |
+		flag(p.NoClientID, proposalNoClientID)
 	b = appendRequestID(append(b, flags), p.ID)
 	if p.Digest != 0 {
 		b = binary.AppendUvarint(b, uint64(p.Digest))
@@ -245,10 +252,10 @@ func (p Proposal) Append(b []byte) []byte {
 func DecodeProposal(b []byte) (p Proposal, err error) {
 	r := codec.NewReader(b)
 	flags := r.Byte()
-	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest) != 0 {
+	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest|proposalNoClientID) != 0 {
 		r.Fail("unknown flags")
 	}
-	p.Repeat, p.ID = flags&proposalRepeat != 0, readRequestID(&r)
+	p.Repeat, p.NoClientID, p.ID = flags&proposalRepeat != 0, flags&proposalNoClientID != 0, readRequestID(&r)
 	if flags&proposalHasDigest != 0 {
 		p.Digest = Digest(r.Uvarint())
 	}

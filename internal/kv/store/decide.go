@@ -79,7 +79,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 	}
 
 	v, changes := s.evaluate(quota, p.Caller, &p.Command, operands, now, &fx)
-	if v.Refusal == ValuesMissing {
+	if v.Refusal == ValuesMissing || v.Refusal == Overtaken {
 		return v, nil
 	}
 	if c := &p.Command; c.Kind == KindJump && v.Refusal == Accepted && c.Revision > s.Revision() {
@@ -102,7 +102,9 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		}
 		return Result{Revision: v.Revision, Refusal: Overloaded}, nil
 	}
-	fx.verdict, fx.digest = v, p.receiptDigest(v)
+	if fx.author = []byte(p.Caller.Name); identified {
+		fx.verdict, fx.digest, fx.sight = v, p.Digest, sightOf(&p, v)
+	}
 	d := &operands.decision
 	d.body = entry.Body{Changes: changes, Effects: fx.append(d.effects[:0])}
 	return v, &d.body
@@ -126,6 +128,12 @@ func (s *State) Remembered(id RequestID) (v Result, found bool) {
 
 // Remembers reports whether s holds the verdict on a request.
 func (s *State) Remembers(id RequestID) bool { return s.requests.find(id) != nil }
+
+// IsOpen reports whether a request under id could still be carried out.
+func (s *State) IsOpen(id RequestID) bool {
+	_, settled := s.resultByID(id)
+	return !settled
+}
 
 // resultByID returns the verdict that a request gets for its id alone, if any.
 func (s *State) resultByID(id RequestID) (v Result, settled bool) {
@@ -154,6 +162,8 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 	case KindTxn:
 		if !s.overtakes(c) {
 			changes, v.Succeeded, v.Refusal = s.transact(quota, c.Txn, operands)
+		} else if len(c.Txn.Compare) == 0 {
+			v.Refusal = Overtaken
 		}
 	case KindJump: // which has no effects, but a body of its own
 	case KindCompact:

@@ -15,6 +15,8 @@ type effects struct {
 	id        RequestID // zero if there is no receipt
 	verdict   Result
 	digest    Digest
+	sight     sight
+	author    []byte // a user's name
 	compacts  bool
 	compactTo int64
 	floor     int64 // 0 if it stays
@@ -39,6 +41,8 @@ const (
 	tagDigest
 	tagActiveLease
 	tagSource
+	tagSight  = 14
+	tagAuthor = 15
 )
 
 const (
@@ -52,6 +56,12 @@ func (fx *effects) append(b []byte) []byte {
 		if fx.digest != 0 {
 			b = appendInt(append(b, tagDigest), int64(fx.digest))
 		}
+		if fx.sight != (sight{}) {
+			b = append(append(b, tagSight), fx.sight[:]...)
+		}
+	}
+	if len(fx.author) > 0 {
+		b = codec.AppendBytes(append(b, tagAuthor), fx.author)
 	}
 	if fx.compacts {
 		b = appendInt(append(b, tagCompaction), fx.compactTo)
@@ -93,6 +103,10 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.id, fx.verdict = readRequestID(&r), ReadResult(&r)
 		case tagDigest:
 			fx.digest = Digest(r.Uvarint())
+		case tagSight:
+			copy(fx.sight[:], r.Take(len(fx.sight)))
+		case tagAuthor:
+			fx.author = r.Bytes()
 		case tagCompaction:
 			fx.compacts, fx.compactTo = true, readInt(&r)
 		case tagFloor:
@@ -121,7 +135,7 @@ func decodeEffects(b []byte) (fx effects, err error) {
 func (s *State) applyEffects(fx *effects) {
 	if !fx.id.IsZero() {
 		r := newDedupRecord(fx.id, fx.verdict, s.stamp.Clock)
-		r.digest = fx.digest
+		r.digest, r.sight = fx.digest, fx.sight
 		s.requests.add(r)
 	}
 	if fx.compacts {
@@ -132,11 +146,9 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.policy != nil {
 		s.policy = s.policy.Apply(fx.policy)
-		s.beginEra()
 	}
 	if fx.policyChange != nil {
 		s.policy = s.policy.After(fx.policyChange)
-		s.beginEra()
 	}
 	if len(fx.tokens) > 0 {
 		s.tokens.apply(fx.tokens)
@@ -144,6 +156,13 @@ func (s *State) applyEffects(fx *effects) {
 	if fx.source.Cluster != 0 {
 		s.source = fx.source
 	}
+}
+
+// AuthorOf returns the name of the user whose request e records. It is empty if
+// authentication was off, if a node acted by itself, or if e is from v0.4.0 or earlier.
+func AuthorOf(e *entry.Entry) string {
+	fx, _ := decodeEffects(e.Effects) // what fails to decode has no author
+	return string(fx.author)
 }
 
 // NonceOf returns the nonce of the request that e recorded, or zeros. It is quicker than DedupRecordOf.

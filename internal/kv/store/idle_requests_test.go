@@ -1,13 +1,8 @@
 package store
 
-import (
-	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
-)
+import "testing"
 
 func TestNoRequestIsForgottenWhileNoKeyChanges(t *testing.T) {
-	known.Bug(t, "audit-2", "it has been forgotten")
 	l := newLeader()
 	p := Proposal{Command: put("key", ""), ID: l.newID(1)}
 	l.propose(p)

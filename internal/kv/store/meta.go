@@ -29,9 +29,15 @@ func (s *State) AppendMeta(b []byte) []byte {
 	for r := range s.requests.all() {
 		v := r.result()
 		v.Revision -= last.revision
-		b = appendInt(appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock), int64(r.owner))
+		b = append(b, r.nonce[:]...)
+		flags := len(b)
+		b = appendInt(appendInt(v.Append(b), r.clock-last.clock), int64(r.owner))
 		if r.owner != 0 {
 			b = appendInt(b, int64(r.digest))
+		}
+		if r.sight != (sight{}) {
+			b[flags] |= verdictHasSight
+			b = append(b, r.sight[:]...)
 		}
 		last = r
 	}
@@ -73,11 +79,15 @@ func decodeMeta(meta []byte) (*State, error) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		var id RequestID
 		copy(id.Nonce[:], r.Take(len(id.Nonce)))
+		flags := r // which are the verdict's first byte
 		v := ReadResult(&r)
 		v.Revision += last.revision
 		last = newDedupRecord(id, v, last.clock+readInt(&r))
 		if last.owner = r.Uvarint(); last.owner != 0 {
 			last.digest = Digest(r.Uvarint())
+		}
+		if flags.Byte()&verdictHasSight != 0 {
+			copy(last.sight[:], r.Take(len(last.sight)))
 		}
 		s.requests.add(last)
 	}
@@ -90,7 +100,6 @@ func decodeMeta(meta []byte) (*State, error) {
 	}
 	s.applyEffects(&fx)
 	s.leases.apply(fx.leases, unknownGrant, nil)
-	s.eras = s.eras[len(s.eras)-1:] // any number of policies may have come between the initial one and this
 	return s, nil
 }
 

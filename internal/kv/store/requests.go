@@ -26,6 +26,7 @@ type dedupRecord struct {
 	clock     int64
 	owner     uint64
 	digest    Digest
+	sight     sight
 	wrote     bool
 	succeeded bool
 	noOp      bool
@@ -33,7 +34,7 @@ type dedupRecord struct {
 }
 
 func newDedupRecord(id RequestID, v Result, clock int64) dedupRecord {
-	return dedupRecord{id.Nonce, v.Revision, clock, id.Owner, 0, v.Wrote, v.Succeeded, v.NoOp, v.Refusal}
+	return dedupRecord{id.Nonce, v.Revision, clock, id.Owner, 0, sight{}, v.Wrote, v.Succeeded, v.NoOp, v.Refusal}
 }
 
 func (r *dedupRecord) isFor(id RequestID) bool {
@@ -56,6 +57,8 @@ type requestTable struct {
 	open    span
 	count   int
 	budgets dedupBudgets
+	// changedAt is the clock when a key last changed, up to which receipts age. It is not stored, and so may be too early.
+	changedAt int64
 }
 
 // find returns the receipt that speaks for id's owner: their first, or else a fence that holds for others too.
@@ -135,10 +138,28 @@ func (t *requestTable) raiseFloor(floor int64) {
 	}
 }
 
+// bytesEach returns about how much memory a receipt takes.
+func (t *requestTable) bytesEach() int64 {
+	var pages, receipts int64
+	for _, r := range t.closed {
+		pages, receipts = pages+int64(r.sightPages.Load()), receipts+int64(r.to)
+	}
+	return receiptMemoryBytes + pages*columnPageCells*int64(len(sight{}))/max(receipts, 1)
+}
+
+// crowded reports whether there are so many receipts that they must go though no key changes. That is so
+// if they are more than is promised, or if some user may have used up their budget.
+func (t *requestTable) crowded() bool {
+	return t.count > requestsKept || t.budgets.unapplied.total >= idleReceiptsMax/2
+}
+
 // dueFloor returns the revision to raise the floor to, or 0 if it can stay.
 func (t *requestTable) dueFloor(clock int64, quota Quota) int64 {
 	if t.count == 0 {
 		return 0
+	}
+	if !t.crowded() {
+		clock = t.changedAt
 	}
 	aged := clock-t.at(0).clock > requestMillis+requestMillis/10
 	if !aged && t.count <= requestsKept {
@@ -147,7 +168,7 @@ func (t *requestTable) dueFloor(clock int64, quota Quota) int64 {
 	newerThan := func(millis int64) int {
 		return t.count - sort.Search(t.count, func(i int) bool { return clock-t.at(i).clock <= millis })
 	}
-	affordable := int(quota.MemoryBytes / requestsMemoryShare / receiptMemoryBytesMax)
+	affordable := int(quota.MemoryBytes / requestsMemoryShare / t.bytesEach())
 	keep := max(requestsKept, min(newerThan(retryMillis), affordable-affordable/10))
 	if !aged && t.count <= keep+keep/9 {
 		return 0

@@ -90,8 +90,10 @@ func TestAForgottenRequestIsTooOldAndNeverAppliedAgain(t *testing.T) {
 			t.Errorf("a repeat after %d minutes got %+v and %v", age, v, body)
 		}
 	}
-	if l.pass(20 * 60_000); l.requests.count != 0 || !l.propose(Proposal{Command: put("key", ""), ID: l.newID(99)}).Wrote {
-		t.Errorf("an idle store keeps %d requests, or refuses a fresh one", l.requests.count)
+	l.pass(20 * 60_000)
+	fresh := l.propose(Proposal{Command: put("key", ""), ID: l.newID(99)})
+	if l.pass(0); l.requests.count != 1 || !fresh.Wrote {
+		t.Errorf("a store that was idle keeps %d requests after a fresh one, which got %+v", l.requests.count, fresh)
 	}
 }
 
@@ -113,7 +115,7 @@ func TestAtAHighRateRequestsAreRememberedWhileTheyMayBeRepeatedIfTheMemoryAllows
 		least, most int
 	}{
 		{Quota{MemoryBytes: 4 << 30}, 30_000 * perMilli, 34_000 * perMilli},
-		{Quota{MemoryBytes: 1_200_000 * 8 * receiptMemoryBytesMax}, 1_080_000, 1_200_000},
+		{Quota{MemoryBytes: 1_200_000 * 8 * receiptMemoryBytes}, 1_080_000, 1_200_000},
 		{Quota{MemoryBytes: 100 << 20}, 1_000_000, 1_111_111},
 	} {
 		l := newLeader()
@@ -157,6 +159,9 @@ func TestEveryFieldOfAReceiptIsKeptHoweverFarItIsFromTheOneBefore(t *testing.T) 
 		}
 		if i > 500 && random.IntN(20) == 0 {
 			r.owner, r.digest = random.Uint64(), Digest(random.Uint64())
+		}
+		if i > 1000 && random.IntN(300) == 0 {
+			r.sight = sight{byte(i), 15: 1}
 		}
 		table.add(r)
 		want = append(want, r)

@@ -10,8 +10,8 @@ const (
 	segmentReceiptsMin = 8
 	// segmentReceiptsMax is large, because an id whose revision is seconds old is sought in every segment since.
 	segmentReceiptsMax = 1 << (placeBits - 1)
-	// receiptMemoryBytesMax is a packedReceipt, its two slots and its sender.
-	receiptMemoryBytesMax = 24 + 8 + 16
+	// receiptMemoryBytes is a packedReceipt, its two slots and its sender. Few have a sight too.
+	receiptMemoryBytes = 24 + 8 + 16
 )
 
 // nonceSeed keeps clients from choosing ids that collide. It only moves receipts among slots, so no answer depends on it.
@@ -30,12 +30,14 @@ type span struct {
 // place. A state that finds its next place taken (by an entry that was since
 // truncated, say) starts another segment.
 //
-// Its arrays hold no pointers, so the collector never looks inside millions of receipts.
+// Its receipts hold no pointers, so the collector never looks inside millions of receipts.
 type segment struct {
 	claimed         atomic.Int32
 	revision, clock int64 // of its first receipt
 	receipts        []packedReceipt
-	senders         []sender // nil if none of its receipts may have one
+	senders         column[sender]
+	sights          column[sight]
+	sightPages      atomic.Int32
 	// slots is a hash table with open addressing. A slot has some bits of the nonce's
 	// hash, and in its low placeBits the receipt's index plus 1. An empty one is 0.
 	slots []atomic.Uint32
@@ -43,7 +45,7 @@ type segment struct {
 
 const placeBits = 18
 
-// A packedReceipt is a dedupRecord without its sender.
+// A packedReceipt is a dedupRecord without its sender and its sight.
 type packedReceipt struct {
 	nonce [16]byte
 	// rest has the refusal, the verdict's flags, and the revision and clock less the segment's.
@@ -66,14 +68,12 @@ type sender struct {
 // newSegment returns a segment for about so many receipts, of which first is to be the first.
 func newSegment(wanted int, first *dedupRecord) *segment {
 	size := 1 << bits.Len(uint(min(max(wanted, segmentReceiptsMin), segmentReceiptsMax)-1))
-	s := &segment{revision: first.revision, clock: first.clock, receipts: make([]packedReceipt, size), slots: make([]atomic.Uint32, 2*size)}
-	if first.hasSender() {
-		s.senders = make([]sender, size)
+	return &segment{
+		revision: first.revision, clock: first.clock,
+		receipts: make([]packedReceipt, size), senders: newColumn[sender](size), sights: newColumn[sight](size),
+		slots: make([]atomic.Uint32, 2*size),
 	}
-	return s
 }
-
-func (r *dedupRecord) hasSender() bool { return r.owner != 0 || r.digest != 0 }
 
 func (s *segment) slot(probe uint64) *atomic.Uint32 {
 	return &s.slots[probe&uint64(len(s.slots)-1)]
@@ -82,9 +82,9 @@ func (s *segment) slot(probe uint64) *atomic.Uint32 {
 func hashTag(hash uint64) uint32 { return uint32(hash>>32) >> placeBits }
 
 func (s *segment) at(i int) dedupRecord {
-	p := &s.receipts[i]
+	p, from := &s.receipts[i], s.senders.get(i)
 	flags := byte(p.rest >> flagsShift)
-	r := dedupRecord{
+	return dedupRecord{
 		nonce:     p.nonce,
 		revision:  s.revision + int64(p.rest>>revisionShift%(1<<revisionBits)),
 		clock:     s.clock + int64(p.rest>>clockShift),
@@ -92,18 +92,17 @@ func (s *segment) at(i int) dedupRecord {
 		succeeded: flags&verdictSucceeded != 0,
 		noOp:      flags&verdictNoOp != 0,
 		refusal:   Refusal(p.rest),
+		owner:     from.owner,
+		digest:    from.digest,
+		sight:     s.sights.get(i),
 	}
-	if s.senders != nil {
-		r.owner, r.digest = s.senders[i].owner, s.senders[i].digest
-	}
-	return r
 }
 
 func (s *span) len() int { return int(s.to - s.from) }
 
 // add puts r after s's last receipt, if it fits the segment and the place is free.
 func (s *span) add(r *dedupRecord) bool {
-	if s.segment == nil || int(s.to) == len(s.receipts) || r.hasSender() && s.senders == nil {
+	if s.segment == nil || int(s.to) == len(s.receipts) {
 		return false
 	}
 	revision, clock := uint64(r.revision-s.revision), uint64(r.clock-s.clock)
@@ -112,8 +111,9 @@ func (s *span) add(r *dedupRecord) bool {
 	}
 	flags := flag(r.wrote, verdictWrote) | flag(r.succeeded, verdictSucceeded) | flag(r.noOp, verdictNoOp)
 	s.receipts[s.to] = packedReceipt{r.nonce, uint64(r.refusal) | uint64(flags)<<flagsShift | revision<<revisionShift | clock<<clockShift}
-	if s.senders != nil {
-		s.senders[s.to] = sender{r.owner, r.digest}
+	s.senders.set(int(s.to), sender{r.owner, r.digest})
+	if s.sights.set(int(s.to), r.sight) {
+		s.sightPages.Add(1)
 	}
 	s.to, s.lastRevision = s.to+1, r.revision
 	hash := hashNonce(r.nonce)

@@ -49,4 +49,4 @@ func (s *State) VacantBytes() int64 {
 }
 
 // RequestBytes estimates the memory that the remembered requests take.
-func (s *State) RequestBytes() int64 { return int64(s.requests.count) * receiptMemoryBytesMax }
+func (s *State) RequestBytes() int64 { return int64(s.requests.count) * s.requests.bytesEach() }

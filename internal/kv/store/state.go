@@ -46,7 +46,6 @@ type State struct {
 	requests   requestTable
 	vacancies  vacancyTable
 	policy     *auth.Policy
-	eras       []era // oldest first; the last is policy's
 	tokens     tokenTable
 	source     Source
 }
@@ -56,7 +55,7 @@ const neverCompacted = -1
 
 // Empty returns the state before the first entry.
 func Empty() *State {
-	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial(), eras: []era{{policy: auth.Initial()}}}
+	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial()}
 }
 
 // Position returns the position of the last entry applied.
@@ -163,6 +162,9 @@ func (s *State) advance(e runEntry, growth leaseGrowth) {
 		s.epochBegan = e.Clock
 		// A jump that opens an epoch begins another history, which cannot know what became of earlier requests.
 		fx.floor = max(fx.floor, e.jumpTo)
+	}
+	if e.Revision != s.Revision() {
+		s.requests.changedAt = e.Clock
 	}
 	s.position, s.stamp = e.Position, e.Stamp
 	if e.jumpTo != 0 {

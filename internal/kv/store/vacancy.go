@@ -48,7 +48,14 @@ func (t *vacancyTable) mayHaveGone(key []byte, after int64) bool {
 	return max(t.since, last.revision) > after
 }
 
-// overtakes reports whether a transaction's compares fail because of its command's Revision.
+// overtakes reports whether the place that c puts may have changed since c's Revision.
 func (s *State) overtakes(c *Command) bool {
-	return c.Revision != 0 && len(c.Txn.GetCompare()) > 0 && s.vacancies.mayHaveGone(c.Txn.Compare[0].GetKey(), c.Revision)
+	if c.Revision == 0 || len(c.Txn.GetSuccess()) == 0 {
+		return false
+	}
+	key := c.Txn.Success[0].GetRequestPut().GetKey()
+	if own := s.Get(key); own != nil && own.ModRevision > c.Revision {
+		return true
+	}
+	return s.vacancies.mayHaveGone(key, c.Revision)
 }

@@ -25,7 +25,7 @@ var ErrOtherUsers = errors.New("the request id may be another user's: resolve it
 // A Refusal is why the store did not carry out a command. Its values are stored.
 type Refusal uint8
 
-// The refusals. Overloaded, TooOld, SinceAhead and OtherSender speak only of one
+// The refusals. Overloaded, TooOld, SinceAhead, OtherSender and Overtaken speak only of one
 // copy of a request. The rest mean that it was never applied.
 const (
 	Accepted Refusal = iota // not a refusal
@@ -46,7 +46,8 @@ const (
 	ValuesMissing // is never stored or sent: see DecideWithin
 	// Then come package auth's, in its order.
 	OtherSender = ValuesMissing + Refusal(auth.Refusals) // is never stored
-	refusalEnd  = OtherSender + 1
+	Overtaken   = OtherSender + 1                        // is never stored: see Command
+	refusalEnd  = Overtaken + 1
 )
 
 func denial(r auth.Refusal) Refusal {
@@ -58,7 +59,7 @@ func denial(r auth.Refusal) Refusal {
 
 // Denial returns the refusal of package auth that r stands for, if any.
 func (r Refusal) Denial() auth.Refusal {
-	if r <= ValuesMissing || r == OtherSender {
+	if r <= ValuesMissing || r >= OtherSender {
 		return auth.Allowed
 	}
 	return auth.Refusal(r - ValuesMissing)
@@ -82,6 +83,7 @@ var refusalTexts = [...]string{
 	LeaseFull:        "the key lease would hold more than one revision can delete: spread its keys over several leases",
 	ValuesMissing:    "the values that the request needs have not been loaded",
 	OtherSender:      "another user has sent a request under this id",
+	Overtaken:        "another call with this lease changed its key meanwhile",
 }
 
 func (r Refusal) Error() string {
@@ -163,6 +165,7 @@ const (
 	verdictNoOp
 	verdictHasRefusal
 	verdictHasClock
+	verdictHasSight // only in a store's meta
 )
 
 // Append appends v's encoding.

@@ -329,20 +329,22 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 		return nil, status.Error(codes.InvalidArgument, "cairn: the request's id belongs to another request")
 	}
 	var response *pb.TxnResponse
-	shown := sight{state: s.history.Current(), request: &w.Proposal}
 	if !refused {
 		response, err = s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
-			if !shown.reaches(revision) {
+			if state := s.history.Current(); revision < state.Compacted() && !state.ShowsCompacted(&w.Proposal, v) {
 				return nil, store.Compacted
 			}
 			return s.viewFor(ctx, r, w.before, revision)
 		})
 	}
 	switch compacted := errors.Is(err, store.Compacted); {
-	case refused, compacted && store.ShowsNoValues(r, v), compacted && store.OnlyWrites(r, v) && shown.reaches(v.Revision):
+	case refused, compacted && store.ShowsNoValues(r, v):
 		response, err = s.answerFromRecord(ctx, r, v)
-	case compacted:
-		response, err = s.answerFromCompacted(ctx, r, v, &shown)
+	case !compacted || !s.history.Current().ShowsCompacted(&w.Proposal, v):
+	case store.OnlyWrites(r, v):
+		response, err = s.answerFromRecord(ctx, r, v)
+	default:
+		response, err = s.answerFromCompacted(ctx, r, v)
 	}
 	switch {
 	case err != nil && v.Wrote:
@@ -351,23 +353,6 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 		return nil, readError(err)
 	}
 	return response, nil
-}
-
-// A sight is the revisions that the response to a request may show. The history serves compacted ones while it has them.
-type sight struct {
-	state   *store.State // is nil once oldest is set
-	request *store.Proposal
-	oldest  int64
-}
-
-func (s *sight) reaches(revision int64) bool {
-	if s.state != nil {
-		if s.request.ID.IsZero() || revision >= s.state.Compacted() {
-			return true
-		}
-		s.state, s.oldest = nil, s.state.OldestShown(s.request)
-	}
-	return revision >= s.oldest
 }
 
 // query answers a transaction that cannot write, from this node's own state.
@@ -412,21 +397,12 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, k
 	return s.answerWith(ctx, r, v, func(revision int64) (store.View, error) { return s.viewFor(ctx, r, known, revision) })
 }
 
-// answerFromCompacted builds the response to a transaction whose reads have been compacted since. It searches
-// the bucket for no compacted revision but the transaction's own.
-func (s *Server) answerFromCompacted(ctx context.Context, r *pb.TxnRequest, v store.Result, shown *sight) (*pb.TxnResponse, error) {
+// answerFromCompacted builds the response to a transaction whose reads have been compacted since.
+func (s *Server) answerFromCompacted(ctx context.Context, r *pb.TxnRequest, v store.Result) (*pb.TxnResponse, error) {
 	if grpcserver.InHurry(ctx) {
 		return nil, grpcserver.ErrWouldWait
 	}
-	return s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
-		if !shown.reaches(revision) {
-			return nil, store.Compacted
-		}
-		if revision == v.Revision {
-			return s.history.AtCompacted(ctx, revision)
-		}
-		return s.history.At(ctx, revision)
-	})
+	return s.answerWith(ctx, r, v, func(revision int64) (store.View, error) { return s.history.AtCompacted(ctx, revision) })
 }
 
 func (s *Server) answerWith(ctx context.Context, r *pb.TxnRequest, v store.Result, at func(revision int64) (store.View, error)) (*pb.TxnResponse, error) {

@@ -447,8 +447,9 @@ func TestALockThatHasWaitedForLongerThanItsIDIsRememberedKeepsItsPlace(t *testin
 	ended := f.contend(first, waiting)
 	hangUp()
 	<-ended
-	must(f.Put(repeatOf(ctx, 2), "other", ""))
 	f.node.Pass(time.Hour)
+	must(f.Put(repeatOf(ctx, 2), "other", "")) // until a key changes, nothing is forgotten
+	f.node.Pass(time.Second)
 	if _, err := f.resolve(ctx, 1); !errors.Is(err, requestid.ErrTooOld) {
 		t.Fatal("the id is still known:", err)
 	}

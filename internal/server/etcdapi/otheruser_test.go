@@ -146,7 +146,7 @@ func TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody(t *testi
 	}
 }
 
-// The first answer is bob's. No later copy may contradict it, and none that he had no right to make may stop alice's.
+// The first answer is bob's. No later copy may contradict it, and no other request of his may stop alice's.
 func TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy(t *testing.T) {
 	f := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{})
 	send := func(user string, n byte, suffix, repeat string, txn *pb.TxnRequest) error {
@@ -169,8 +169,12 @@ func TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy(t *testing.T) {
 		if send("bob", n+10, suffix, "true", hers) == nil {
 			t.Fatal("bob may write her key")
 		}
-		if err := errors.Join(send("alice", n, "", "true", hers), send("alice", n+10, "", "true", hers)); err != nil {
+		if err := send("alice", n, "", "true", hers); err != nil {
 			t.Errorf("after bob has used %q: %v", suffix, err)
+		}
+		// Under a plain id he was told that the request will never be applied, as he would be by Resolve.
+		if err := send("alice", n+10, "", "true", hers); suffix == "" && !requestid.IsRefused(err) || suffix != "" && err != nil {
+			t.Errorf("after bob was denied under %q: %v", suffix, err)
 		}
 	}
 }

@@ -41,10 +41,13 @@ const quickJoin = 20 * time.Millisecond
 // That bounds what the next node must replay, which needs the bucket once it has left the memory.
 const quietInterval = 2 * time.Second
 
-var errPlaceContested = requestid.Refused(codes.Unavailable, errors.New("another call with this lease changed its key meanwhile"))
+var errPlaceContested = requestid.Refused(codes.Unavailable, store.Overtaken)
 
 var errProclaimed = requestid.Refused(codes.FailedPrecondition,
 	errors.New("this lease's key has another value, and over HTTP/1 this call may be an old one: use Proclaim, resign first, or use HTTP/2"))
+
+var errProclaimedSince = requestid.Refused(codes.FailedPrecondition,
+	errors.New("this lease's key was given another value after the request's id was made: use Proclaim, resign first, or use an id with a newer revision"))
 
 // A lockQueue is a lock or an election: the keys under its name, in the order of their
 // creation, of which the first holds it. etcd's clients lay out theirs in the same
@@ -80,12 +83,11 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 		lease = granted.ID
 	}
 	p := waiter{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
-	join := &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true}
 	if len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) > 0 {
-		return q.acquireOnce(ctx, p, join)
+		return q.acquireOnce(ctx, p, value)
 	}
 	began := time.Now()
-	put, err := q.put(ctx, join)
+	put, err := q.put(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
 	if revision, applied := requestid.AppliedAt(err); applied {
 		if _, denied := q.current(ctx); denied != nil { // as the wait would have found
 			if own := q.history.Current().Get(p.key); own != nil {
@@ -107,19 +109,51 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 
 // acquireOnce is acquire for a call with a request id. Joining is then an ordinary write, which is applied once
 // however late a copy comes. The place is never withdrawn, since another copy may have been told that it holds the lock.
-func (q lockQueue) acquireOnce(ctx context.Context, p waiter, join *pb.PutRequest) (waiter, *pb.ResponseHeader, error) {
-	put, err := kvService{Server: q.Server}.Put(ctx, join)
+func (q lockQueue) acquireOnce(ctx context.Context, p waiter, value []byte) (waiter, *pb.ResponseHeader, error) {
+	put, err := q.putOnce(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: p.lease})
 	if errors.Is(err, requestid.ErrTooOld) {
 		return q.awaitOwnPlace(ctx, p)
 	} else if err != nil {
 		return waiter{}, nil, err
 	}
-	p.created = createdAt(put)
-	header, err := q.awaitFirst(ctx, p, false) // the put may have been made long ago, by another copy
+	// The put may have been made long ago, by another copy. A key that was created after it is another place.
+	p.created = put
+	if own := q.history.Current().Get(p.key); own != nil {
+		p.created = min(own.CreateRevision, put)
+	}
+	header, err := q.awaitFirst(ctx, p, false)
 	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
-		err = requestid.Applied(put.Header.Revision, err)
+		err = requestid.Applied(put, err)
 	}
 	return p, header, err
+}
+
+// putOnce is put for a call with a request id, and returns the revision of the write. The first copy to arrive
+// may be one that the caller has given up, and followed with a call under another id. So it has the same guards.
+func (q lockQueue) putOnce(ctx context.Context, r *pb.PutRequest) (int64, error) {
+	id, _, _ := requestid.Attached(ctx) // the write refuses a malformed one
+	for {
+		state, err := q.current(ctx)
+		if err != nil {
+			return 0, err
+		}
+		caller, refusal := q.checkAccess(ctx, state, anyUser)
+		if state.IsOpen(ownedBy(id, caller, refusal)) {
+			if q.ConfirmCaller(ctx) != nil { // after the read, which therefore precedes any later call
+				return 0, frontend.ErrUnknown // a refusal would call off the other copies
+			}
+			// The ping may have ended at a balancer.
+			if own := state.Get(r.Key); own != nil && own.Version > 1 && own.ModRevision > id.Since {
+				if err := q.spareValue(ctx, own, r.Value, errProclaimedSince); err != nil {
+					return 0, err
+				}
+			}
+		}
+		done, err := kvService{Server: q.Server}.txnSince(ctx, store.Put(r).Txn, state.Revision())
+		if !errors.Is(err, errPlaceContested) {
+			return done.GetHeader().GetRevision(), err
+		}
+	}
 }
 
 // awaitOwnPlace is acquireOnce for a call that has waited for longer than its id is remembered. It takes no
@@ -188,8 +222,10 @@ func (q lockQueue) put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 		seen := new(pb.Compare_ModRevision)
 		if own := state.Get(r.Key); own != nil {
 			seen.ModRevision = own.ModRevision
-			if err := q.spareProclaimed(ctx, own, r.Value); err != nil {
-				return nil, err
+			if len(metadata.ValueFromIncomingContext(ctx, extension.UnpingedKey)) > 0 {
+				if err := q.spareValue(ctx, own, r.Value, errProclaimed); err != nil {
+					return nil, err
+				}
 			}
 		}
 		unchanged := &pb.Compare{Key: r.Key, Target: pb.Compare_MOD, TargetUnion: seen}
@@ -206,15 +242,12 @@ func (q lockQueue) put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 	}
 }
 
-// spareProclaimed refuses a Campaign that the network may have held up, if it would undo a proclamation or a later call.
+// spareValue refuses a Campaign that the network may have held up, if it would undo a proclamation or a later call.
 // It must follow a linearizable read of own. If the key changes after that, the put fails, and it is asked again.
-func (q lockQueue) spareProclaimed(ctx context.Context, own *entry.KeyValue, value []byte) error {
-	if len(metadata.ValueFromIncomingContext(ctx, extension.UnpingedKey)) == 0 {
-		return nil
-	}
+func (q lockQueue) spareValue(ctx context.Context, own *entry.KeyValue, value []byte, refusal error) error {
 	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true}, false, q.history.Load)
 	if err == nil && len(present.Kvs) > 0 && !bytes.Equal(present.Kvs[0].Value, value) {
-		return errProclaimed
+		return refusal
 	}
 	return err
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func requestID(n byte) store.RequestID { return store.RequestID{Nonce: [16]byte{n}, Since: 1} }
@@ -166,7 +165,6 @@ func TestARepeatAfterACompactionLearnsItsOutcome(t *testing.T) {
 }
 
 func TestARepeatThatNamesACompactedRevisionGetsItsResponse(t *testing.T) {
-	known.Bug(t, "weakened-a20", "applied at revision")
 	n, txn := historytest.Start(t, historytest.Options{RecentBytes: 1}), store.Put(putOf("a")).Txn
 	txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("c"), Revision: n.Put("c", "old")}}})
 	n.Put("c", "new")
@@ -264,6 +262,5 @@ func TestADenialUnderAnIDSpeaksForOtherUsersCopies(t *testing.T) {
 }
 
 func TestADenialUnderAnIDThatNamesNobodySpeaksForAnotherUsersLaterCopy(t *testing.T) {
-	known.Bug(t, "weakened-a18", "it was applied, and bob was told")
 	requireTrueDenial(t, "", "bob", "alice")
 }

@@ -41,21 +41,13 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
 	}
 	sender, named := requestid.Sender(text)
-	v, err := s.fence(ctx, id, !named)
-	// The verdict speaks only of the caller's own requests, but "never" will be taken to speak of the sender's.
-	othersMaySend := func() bool {
-		state := s.history.Current()
-		return !named && !v.ShowsSender() && state.Policy().Enabled() && !state.UnnamedIsFenced(id)
-	}
-	if err == nil && othersMaySend() { // the verdict was that of another call of the caller's, just ahead of this one
-		v, err = s.fence(ctx, id, true)
-	}
+	v, err := s.settle(ctx, id, !named)
 	if err != nil {
 		return nil, err
 	}
 	if v.AppliedAt() == 0 {
 		id.Owner = auth.Caller{Name: sender}.Tag()
-		unsettled := othersMaySend() // first, so that nothing is applied after the check below
+		unsettled := !named && s.othersMaySend(id, v) // first, so that nothing is applied after the check below
 		switch err := s.history.Current().CheckUnapplied(id); {
 		case errors.Is(err, store.TooOld):
 			return nil, requestid.ErrTooOld
@@ -64,6 +56,21 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 		}
 	}
 	return wrapperspb.Int64(v.AppliedAt()), nil
+}
+
+// settle is fence, but for a plain id it makes sure that the verdict holds for other users' copies too.
+func (s *Server) settle(ctx context.Context, id store.RequestID, plain bool) (store.Result, error) {
+	v, err := s.fence(ctx, id, plain)
+	if err == nil && plain && s.othersMaySend(id, v) { // the verdict was that of another call of the caller's, just ahead of this one
+		return s.fence(ctx, id, true)
+	}
+	return v, err
+}
+
+// othersMaySend reports whether another user could still apply a request under a plain id, on which the caller has the verdict v.
+func (s *Server) othersMaySend(id store.RequestID, v store.Result) bool {
+	state := s.history.Current()
+	return !v.ShowsSender() && state.Policy().Enabled() && !state.UnnamedIsFenced(id)
 }
 
 // fence returns the verdict on the caller's request, and sees to it that no copy ever gets another.
@@ -105,18 +112,19 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 		}
 		return err
 	}
-	if v, found := state.Remembered(ownedBy(id, caller, refusal)); found && v.AppliedAt() == 0 {
-		return unlessAnothers()
-	} else if found {
+	nameless, private := requestid.Nameless(ctx)
+	plain := nameless && !private
+	switch v, found := state.Remembered(ownedBy(id, caller, refusal)); {
+	case found && v.AppliedAt() != 0:
 		return withoutResponse(v, err)
-	}
-	switch {
+	case found && !(plain && s.othersMaySend(id, v)):
+		return unlessAnothers()
 	case status.Code(err) == codes.Unavailable: // there is no leader to ask
 		return frontend.ErrUnknown
 	case refusal != auth.Allowed: // clients sign in again on exactly this error, which speaks only of this copy
 		return refusal.Err()
 	}
-	v, unsettled := s.fence(ctx, id, false)
+	v, unsettled := s.settle(ctx, id, plain)
 	switch {
 	case unsettled == nil && v.AppliedAt() == 0:
 		return unlessAnothers()

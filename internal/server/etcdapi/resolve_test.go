@@ -103,7 +103,7 @@ func TestNoRefusalPassesForSuccess(t *testing.T) {
 		return store.Result{Revision: 1, Refusal: store.Refusal(refusal.Load())}, nil
 	}}, etcdapi.Options{WriteTimeout: time.Second})
 	txn := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a")}}, Failure: store.Put(putOf("a")).Txn.Success}
-	for r := store.Accepted + 1; r <= store.OtherSender; r++ {
+	for r := store.Accepted + 1; r <= store.Overtaken; r++ {
 		refusal.Store(uint32(r))
 		ctx := requestid.Attach(t.Context(), requestID(1), false)
 		for call, err := range map[string]error{

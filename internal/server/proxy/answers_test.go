@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -237,6 +238,8 @@ func TestAnErrorAboutOneCopyGoesOnlyToACallerThatKnowsOfOthers(t *testing.T) {
 		{func(node *apitest.Node) {
 			_, _ = node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: key}), Caller: auth.Node, ID: store.RequestID{Nonce: [16]byte{9}, Since: 2}})
 			node.Pass(etcdapi.DefaultTokenTTL / 2)
+			_, _ = node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: key}), Caller: auth.Node}) // until a key changes, nothing is forgotten
+			node.Pass(time.Second)
 		}, requestid.ErrTooOld},
 	} {
 		for caller, want := range map[string]error{"no id": rpctypes.ErrGRPCTimeout, "a first copy": rpctypes.ErrGRPCTimeout, "a repeat": c.ofOneCopy} {

@@ -6,11 +6,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
@@ -151,4 +156,28 @@ func TestAMalformedIDIsRefusedOverJSON(t *testing.T) {
 			c.require("cairn/resolve", "", body, want)
 		}
 	})
+}
+
+// Its caller may have given up, and have won and resigned under another id by way of another proxy.
+func TestAProxyRepeatsNoLockUnderAnIDForACallerThatItCannotHear(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	_, err := node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 1, TTL: 60}})
+	must(t, err)
+	ctx, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), requestid.IDKey, nthID(1)))
+	defer giveUp()
+	var line atomic.Pointer[apitest.Line]
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(call context.Context, p store.Proposal) (store.Result, error) {
+		if p.Command.Kind == store.KindTxn && !line.Load().Muted.Swap(true) {
+			giveUp()
+			return store.Result{}, store.ErrUnknown
+		}
+		return node.Submit(call, p)
+	}}, etcdapi.Options{})
+	line.Store(apitest.Dial(t, start(t, proxy.Config{Endpoints: []string{address}})))
+	_, _ = v3lockpb.NewLockClient(line.Load()).Lock(ctx, &v3lockpb.LockRequest{Name: key, Lease: 1})
+	<-line.Load().Heard
+	if node.History.Current().Keys() != 0 {
+		t.Error("the key was put")
+	}
 }

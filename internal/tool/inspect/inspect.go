@@ -176,6 +176,9 @@ func (in *Inspector) printEntry(e *entry.Entry) {
 	if id, _, ok := store.DedupRecordOf(e); ok {
 		fmt.Fprintf(in.out, ", request %x", id.Nonce)
 	}
+	if author := store.AuthorOf(e); author != "" {
+		fmt.Fprintf(in.out, ", by %q", author)
+	}
 	fmt.Fprintln(in.out)
 	for i := range e.Changes {
 		fmt.Fprintln(in.out, "   ", in.describe(&e.Changes[i]))
