@@ -9,3 +9,7 @@ In the other a program starts a watch from a compacted revision, and is promised
 Package `client` and the proxy mark the watches that they resume, so theirs go on.
 
 **Test.** `TestAStockClientsQuietWatchOutlivesACompactionJustAsItResumes` in internal/server/proxy is marked.
+
+## It happens with etcd too
+
+`TestTheGoClientsQuietWatchEndsIfEtcdCompactsAsItResumes` in test/compat/clients shows it with etcd 3.7.4, where any compaction since the watch's last response is enough. The client does not mark a watch that it resumes.

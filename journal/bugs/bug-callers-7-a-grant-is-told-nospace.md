@@ -12,3 +12,13 @@
 **Why nothing else is left.** In one run a first attempt meets a full store, and must get etcd's error. In the other a repeat does, and must not. The node sees the same request and the same store.
 
 **Test.** `TestAGrantThatFilledTheStoreIsNotToldThatItWasNotApplied` in internal/server/proxy is marked.
+
+## It happens with etcd too
+
+The client repeats a call that is not idempotent, and reports only the last attempt. `TestTheGoClientIsToldNoSpaceOfAGrantThatEtcdApplied` in test/compat/clients shows that with etcd 3.7.4.
+
+## Why no program can notice
+
+Two programs with the same user each grant a lease for 60 s, and the store fills between the two. Or one program does, its answer is lost behind a balancer, the store fills, and its client repeats the grant.
+The client marks no repeat, and may send it on any connection, so the nodes get the same requests in both runs. Promises 17 and 72 demand `database space exceeded` for the second request of the first run.
+To doubt only a grant that follows an unused lease of the same TTL changes nothing, since the first run has such a lease too.

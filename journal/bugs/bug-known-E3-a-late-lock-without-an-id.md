@@ -18,3 +18,11 @@ The bug never does that: it leaves a key that goes with its lease.
 
 **Left to try.** A second reader noted that a refusal is a true answer in both runs. A node could refuse a `Lock` without an id, from a caller that it cannot ping, if that lease has had a place in this queue before.
 It would have to remember that, and such callers would need a new lease or an id each time that they lock.
+
+## Why no program can notice
+
+The two runs above give the nodes the same bytes, so a node takes a place in both or in neither. The refusal that was left to try is "neither". It fails the first run, which has no fault in it: a script that locks,
+unlocks and locks again with one lease. etcd serves that script, and promises 17 and 85 say that Cairn does. So the late call must take a place, as it does with etcd 3.7.4:
+`TestALateLockWithoutAnIDTakesAPlaceOnEtcdAndCairn` and `TestALateCampaignWithoutAnIDUndoesAProclamationOnEtcdAndCairn` in test/compat/clients.
+
+The same holds if each call has an id of its own and both ids have one revision, since nothing then says which was made first. A caller avoids that by repeating or resolving the first id.

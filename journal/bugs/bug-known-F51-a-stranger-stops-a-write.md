@@ -25,3 +25,24 @@ A sender whose write was lost on the way has no record either, and that is the v
 **What avoids it.** Name the sender in the id, as package `client` does when it can.
 
 **Tests.** `TestAStrangerDoesNotCallOffAWriteUnderAnIDThatNamesNobody` and `TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/server/etcdapi are marked.
+
+## An attempt: keep each user's plain ids apart
+
+With formats free to change, the leader was made to scope a plain id by its authenticated sender alone ([the patch](bug-known-F51-each-user-apart.patch)). The marked test of `Resolve` passed. Eight other tests of internal/server/etcdapi failed:
+a put was applied twice when its client's certificate changed, and writes were applied after "never" and after a denial. That trades a true refusal for wrong answers, so it was not kept.
+
+The marked test of the grant still failed, with `lease already exists`. A node makes the lease's id from the request's nonce, so whoever knows the nonce can take that id first. By reading, that holds for an id that names its sender too.
+Such a stranger could as well revoke the lease while it has no keys.
+
+## Why no program can notice
+
+Call the id *x*, and let it name nobody. In both runs below the cluster first gets `Resolve(x)` with Bob's credentials, and later a write under *x* with Alice's. No other message mentions *x*.
+
+1. One program sent the write as Alice, lost the connection, had its certificate replaced by Bob's, and asked. The write was held up in the network.
+2. Bob is a stranger who has read *x*, and Alice then sends her write.
+
+The nodes get the same bytes in the same order, whatever they store, so they do the same in both. If Bob is not told "never", the sender of run 1 is not told its outcome, against promise 101.
+If he is, and the write is applied, "never" is false in run 1, against promise 28. If he is, and the write is refused, that is this bug in run 2. Only the last gives no false answer and leaves nobody in doubt.
+With the write itself in place of `Resolve`, the choice is between this bug and a write that is applied twice.
+
+The one way out is to refuse plain ids while there are users, which also ends promise 101. A name in the id makes the two runs differ.

@@ -11,3 +11,11 @@ For damage, each node remembered the watch for a minute. That told the reason, b
 No event is skipped, the channel is closed, and the next attempt has the reason.
 
 **Tests.** `TestAStockClientWithOtherWatchesIsToldWhyDamageHasEndedOne` in internal/server/etcdapi and `TestAStockClientWithOtherWatchesIsToldThatOneHasLostItsRight` in internal/server/proxy are marked.
+
+## It is the client's own bug
+
+`TestTheGoClientDropsTheReasonForWhichAWatchIsCanceled` in test/compat/clients gives that client a cancellation with a reason, on a stream from etcd 3.7.4. The channel is closed with no error.
+etcd itself never sends one, since it lets a watch outlive its permission, so the test has to alter a response.
+
+The client's code (v3.7.4, `watch.go`) leaves a server no way round. A response reaches a running watch with an error only if it has `canceled` or a compact revision. One that has `canceled` alone closes the channel, and is not passed on.
+One with a compact revision is reported as a compaction, whatever its reason says. One with `created` goes to the watch that is next to be created. Fragments merge only their events, so they cannot mix these cases.

@@ -14,3 +14,11 @@ So it stays known unless the metrics take a user too, which would break the scra
 That callers on loopback are trusted while authentication is off stays as it is, since etcd's users rely on it.
 
 **Test.** `TestACallerWithoutCredentialsLearnsNoRevision` is expected to fail.
+
+## A whole attempt at the API
+
+[This patch](bug-known-N24-no-revision-for-strangers.patch) makes every transaction take a user, and gives a stranger zeros in `auth status` and in the header of a refused watch. The marked test passed with it.
+`TestCairnLetsInWhomEtcdDoes` failed at its 457th request, where etcd 3.7.4 told a stranger revision 70. So the patch breaks promise 17, and would still hide nothing: `/metrics` on the client port has the revision, and is documented to take no user.
+
+So a server can close this, but only by departing from etcd in three responses and by breaking the scrapers that are set up for etcd. It was not kept. What leaks is two counters, and never a key, a value or a name.
+To keep them from strangers, require client certificates with `--client-cert-auth`, and keep the HTTP port private.

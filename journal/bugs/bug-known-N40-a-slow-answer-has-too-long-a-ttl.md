@@ -7,3 +7,11 @@
 **What is left to try.** A proxy could take off the time that it has held an answer. A client is safe if it counts from when it sent the request.
 
 **Test.** `TestALeaseLastsItsTTLFromWhenASlowAnswerArrives` in internal/server/etcdapi is marked.
+
+## Why no program can notice
+
+Suppose that a node answers a renewal with a TTL of *T*, and hears nothing more of that lease. In one run the holder has died, so promise 31 has the lease end at some time *E* after the answer was sent.
+In another run the holder lives, and the network delivers the answer at *E* − *T*/2, or later. Up to *E* the nodes see the same in both, since a balancer or the holder's kernel can acknowledge what the program has yet to read.
+So the lease ends at *E* in the second run too, before *T* has passed since the answer arrived. That holds for any margin and any *T* above zero.
+
+A proxy that took off its own delay would shorten one leg of the way, and leave the argument as it is. Only the holder can measure the whole way: a lease does last *T* from when its renewal was *sent*.
