@@ -21,6 +21,7 @@ const (
 	askStays
 	askKeys
 	askLoan
+	askServes
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -177,6 +178,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		}
 	case askKeys:
 		answer = (*member)(c).keyReport().encode()
+	case askServes:
+		answer = codec.AppendBool(nil, (*member)(c).serves())
 	case askStays:
 		if at := entry.ReadPosition(&r); r.Finish() == nil {
 			answer = []byte{byte(c.ownHolding(ctx, at))}

@@ -37,3 +37,31 @@ func TestAKeyLeaseDoesNotAgeWhileItsOnlyNodeIsStopping(t *testing.T) {
 	b.must(n.AwaitReady(b.patience()))
 	b.must(errorOf(clustertest.Client(t, n.ClientAddress).KeepAliveOnce(b.patience(), lease.ID)))
 }
+
+// The leader hears at first that the others serve. They stop a moment later, and all wait for the bucket.
+func TestAKeyLeaseDoesNotAgeOnceTheFollowersHaveStoppedAfterTheLeader(t *testing.T) {
+	const ttlSeconds = 6
+	q := beginQuiet(t)
+	leader := q.leader()
+	others := q.cluster.Others(leader)
+	client := clustertest.Client(t, others[0].ClientAddress)
+	lease, err := client.Grant(q.patience(), ttlSeconds)
+	q.must(err)
+	q.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
+	q.must(errorOf(client.KeepAliveOnce(q.patience(), lease.ID)))
+	stopped := make(chan error)
+	for _, n := range append([]*cluster.Node{leader}, others...) {
+		go func() { stopped <- n.Stop(q.patience()) }()
+		time.Sleep(300 * time.Millisecond)
+	}
+	time.Sleep((ttlSeconds + 2) * time.Second)
+	q.setBucket(func(s *emulator.Settings) { s.Outage = "" })
+	for range 3 {
+		q.must(<-stopped)
+	}
+	for _, n := range append(others, leader) {
+		q.must(n.Start())
+	}
+	q.must(leader.AwaitReady(q.patience()))
+	q.must(errorOf(clustertest.Client(t, leader.ClientAddress).KeepAliveOnce(q.patience(), lease.ID)))
+}

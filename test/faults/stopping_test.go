@@ -11,12 +11,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // No follower can vouch for the values, so the leader reads the slow bucket for 7 s before it leaves.
 func TestAnAbandonedKeyLeaseEndsWhileAStoppingLeaderChecksTheBucket(t *testing.T) {
-	known.SlowBug(t, "stops-1", "outlasted the check")
 	q := beginQuiet(t, forgetful...)
 	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
 		q.put(1<<20, key)

@@ -51,6 +51,7 @@ type proposer struct {
 	deadlines  *store.Deadlines   // of clockEpoch
 	renewals   unansweredRenewals // of clockEpoch
 	closed     bool               // see StopLeaseClock
+	openUntil  protocol.MonoTime  // see AnotherServed
 	waiting    line[arrival]
 	rotateAt   protocol.MonoTime
 }
@@ -89,11 +90,17 @@ func (r *Replica) Propose(body entry.Body) {
 // StopLeaseClock is the input for this node having closed its doors to clients, as all the others may have.
 func (r *Replica) StopLeaseClock() { r.closed = true }
 
+// AnotherServed is the input for another node's doors having been open so long ago. That lets the clock run for a moment.
+func (r *Replica) AnotherServed(ago time.Duration) {
+	r.openUntil = max(r.openUntil, r.now.Instant-ago+r.ProgressTimeout)
+}
+
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
 // A leader that is cut off cannot see the renewals that wait at its followers.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
-	if stuck || r.closed || r.CutOff() || !r.Route().MaintainsKeyLeases {
+	allClosed := r.closed && r.now.Instant >= r.openUntil
+	if stuck || allClosed || r.CutOff() || !r.Route().MaintainsKeyLeases {
 		r.overdue = false
 		return
 	}
