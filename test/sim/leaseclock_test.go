@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // Its leader lease still runs, and the followers cannot take over.
@@ -93,7 +91,6 @@ func TestAHeldKeyLeaseOutlastsATakeoverThatASlowBucketCutsShort(t *testing.T) {
 }
 
 func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T) {
-	known.Bug(t, "quorum-5", "the key lease has expired")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader := w.quietKeyLease(10*second), w.holder()
 		for end := w.now + 2*l.ttl; w.now < end; w.runFor(100 * ms) {
@@ -102,6 +99,51 @@ func TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket(t *testing.T
 			resume()
 		}
 		w.expect(!l.alive, "the key lease has expired")
+		w.idle = false
+	})
+}
+
+// Its holder waits at a follower, and is slow to try again afterwards.
+func TestAKeyLeaseAgesOnlyForStallsInWhichTheLeaderCouldServe(t *testing.T) {
+	for name, strike := range map[string]func(w *world, leader *node) func(){
+		"a cut":                func(w *world, leader *node) func() { return both(refusedPuts(w, nil), w.isolate(leader)) },
+		"a stall in an outage": func(w *world, leader *node) func() { return both(bucketOutage(w, nil), pauseOthers(w, leader)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				l := w.quietKeyLease(4 * second)
+				heal := strike(w, w.holder())
+				w.runFor(7 * second)
+				heal()
+				w.runFor(1500 * ms)
+				w.expect(l.alive, "the key lease has lasted")
+				w.awaitEnd(l)
+				w.idle = false
+			})
+		})
+	}
+}
+
+// The simulation checks each expiry against all that was promised.
+func TestARenewalDuringAStallOfTheFollowersKeepsItsWholeTTL(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, leader := w.quietKeyLease(4*second), w.holder()
+		resume := pauseOthers(w, leader)
+		w.renewFor(leader, l, 3*second)
+		resume()
+		w.awaitEnd(l)
+		w.idle = false
+	})
+}
+
+func TestARenewalThatWaitedAtAStalledFollowerComesBeforeTheExpiry(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l, follower := w.quietKeyLease(2*second), w.follower()
+		resume := pauseOthers(w, w.holder())
+		w.runFor(3 * second)
+		resume()
+		w.renewFor(follower, l, 2*second)
+		w.expect(l.alive, "the key lease has lasted")
 		w.idle = false
 	})
 }
@@ -137,5 +179,11 @@ func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 
 func init() {
 	mistakes = append(mistakes, mistake{name: "key leases age at a leader that is cut off", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
-		{"replication/replica/decide.go", "r.CutOff() || ", ""}}})
+		{"replication/replica/decide.go", "if r.CutOff() {", "if false {"}}},
+		mistake{name: "voters that were cut off pass for stalled", story: "TestAKeyLeaseAgesOnlyForStalls", edits: []edit{
+			{"replication/replica/absence.go", "if r.VotersWereStalled(a.began) {", "if true {"}}},
+		mistake{name: "a stall counts though the bucket was out", story: "TestAKeyLeaseAgesOnlyForStalls", edits: []edit{
+			{"replication/replica/absence.go", "a.owed += a.seen", "a.owed += a.seen + a.unseen"}}},
+		mistake{name: "a stall shortens the renewals that were confirmed in it", story: "TestARenewalDuringAStall", edits: []edit{
+			{"replication/replica/absence.go", "(a.unseen + a.seen + a.owed).Milliseconds()", "0"}}})
 }

@@ -49,6 +49,9 @@ func idleAfterMillis(ttl int64) int64 {
 // Deadlines is what the leader of one epoch remembers of the active key leases. Its caller must
 // append each body that it returns, as the next entry. It is not safe for concurrent use.
 type Deadlines struct {
+	// ClockMayGain is how many milliseconds the leader may yet move the clock on by, for time that has passed already.
+	ClockMayGain int64
+
 	began       int64 // the clock as the epoch began
 	byID        map[int64]*deadline
 	uncommitted []*deadline   // in the order of their entries
@@ -96,6 +99,7 @@ func (ds *Deadlines) Decide(newest, committed *State, quota Quota, operands *Ope
 		ds.activate(newest, Lease{ID: c.Lease, TTL: max(c.TTL, LeaseTTLMin)}, c.Margin)
 	case c.Kind == KindClock:
 		v.Leases = []LeaseResult{ds.timeLeft(newest, committed, c.Lease)}
+		v.Clock += ds.ClockMayGain
 	}
 	return v, body
 }
@@ -170,7 +174,7 @@ func (ds *Deadlines) renewLease(newest *State, l Lease, margin int64, now entry.
 		}
 		return LeaseResult{TTL: l.TTL, Expiry: d.expiry, Pending: true}
 	}
-	d.extend(now.Clock, margin)
+	d.extend(now.Clock+ds.ClockMayGain, margin)
 	return LeaseResult{TTL: l.TTL}
 }
 
@@ -178,7 +182,7 @@ func (ds *Deadlines) renewLease(newest *State, l Lease, margin int64, now entry.
 func (ds *Deadlines) renewEnded(committed *State, id, margin int64, now entry.Stamp) LeaseResult {
 	l, alive := committed.Lease(id)
 	if d := ds.byID[id]; alive && d != nil && d.awaits == 0 {
-		d.extend(now.Clock, margin) // it was active, so it is being revoked, and this renewal comes first
+		d.extend(now.Clock+ds.ClockMayGain, margin) // it was active, so it is being revoked, and this renewal comes first
 		return LeaseResult{TTL: l.TTL}
 	}
 	return LeaseResult{TTL: l.TTL, Expiry: l.Expiry, Pending: alive}
@@ -197,7 +201,7 @@ func (ds *Deadlines) start(committed *State, now entry.Stamp) {
 	for len(ds.uncommitted) > 0 && ds.uncommitted[0].awaits <= committed.position.Index {
 		d := ds.uncommitted[0]
 		ds.uncommitted[0], ds.uncommitted = nil, ds.uncommitted[1:]
-		d.extend(now.Clock, d.margin)
+		d.extend(now.Clock+ds.ClockMayGain, d.margin)
 		d.awaits, d.checkAt = 0, d.idleAt
 		heap.Push(&ds.timers, d)
 	}

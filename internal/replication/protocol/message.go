@@ -92,6 +92,8 @@ type Ack struct {
 	Settings head.Settings // that it asks for; zero in most
 	Zone     string
 	At       MonoTime // on its clock, if it may be an heir, or else 0
+
+	StalledFor MonoTime // how long its process has been paused since its last Ack
 }
 
 // An AppendReject answers an Append of an epoch that its sender has sealed or passed.

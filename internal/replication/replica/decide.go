@@ -50,6 +50,7 @@ type proposer struct {
 	clockEpoch entry.Epoch
 	deadlines  *store.Deadlines   // of clockEpoch
 	renewals   unansweredRenewals // of clockEpoch
+	absence    absence            // of clockEpoch
 	closed     bool               // see StopLeaseClock
 	openUntil  protocol.MonoTime  // see AnotherServed
 	waiting    line[arrival]
@@ -96,14 +97,20 @@ func (r *Replica) AnotherServed(ago time.Duration) {
 }
 
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
-// A leader that is cut off cannot see the renewals that wait at its followers.
+// A leader that is cut off cannot see the renewals that wait at its followers: see absence.go.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
 	allClosed := r.closed && r.now.Instant >= r.openUntil
-	if stuck || allClosed || r.CutOff() || !r.Route().MaintainsKeyLeases {
+	if stuck || allClosed || !r.Route().MaintainsKeyLeases {
 		r.overdue = false
 		return
 	}
+	if r.CutOff() {
+		r.overdue = false
+		r.noteAbsence(min(elapsed, r.ProgressTimeout))
+		return
+	}
+	r.settleAbsence()
 	r.clock += min(elapsed, r.ProgressTimeout)
 	r.housekeep()
 }
