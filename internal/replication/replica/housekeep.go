@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -36,26 +37,26 @@ type housekeeping struct {
 // sent alone shows how long the way is: a millisecond with voters, or a put without them.
 type pacer struct {
 	sent     []sentEntry   // those that may be uncommitted
-	patience time.Duration // for the oldest, or 0 until the one that was sent alone has committed
+	patience time.Duration // for the oldest, or 0 until one has committed
 }
 
 type sentEntry struct {
 	index entry.Index
 	at    protocol.MonoTime
+	alone bool
 }
 
 func (p *pacer) add(index entry.Index, now protocol.MonoTime) {
-	if len(p.sent) == 0 {
-		p.patience = 0
-	}
-	p.sent = append(p.sent, sentEntry{index, now})
+	p.sent = append(p.sent, sentEntry{index, now, len(p.sent) == 0})
 }
 
 // hasRoom reports whether fewer than most are in flight, and none of them is late.
 func (p *pacer) hasRoom(committed entry.Index, now protocol.MonoTime, most int) bool {
 	for len(p.sent) > 0 && p.sent[0].index <= committed {
-		if took := now - pop(&p.sent).at; p.patience == 0 {
-			p.patience = 2*took + queueDelayMax
+		if e := pop(&p.sent); e.alone {
+			// It grows by steps, so that one slow commit does not let a queue build up.
+			measured := (now-e.at)*3/2 + queueDelayMax
+			p.patience = min(measured, cmp.Or(p.patience*3/2, measured))
 		}
 	}
 	late := len(p.sent) > 0 && p.patience > 0 && now-p.sent[0].at > p.patience
