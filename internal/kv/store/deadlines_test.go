@@ -78,12 +78,12 @@ func TestASuccessorExpiresAFleetsAbandonedLeasesAndNoOthers(t *testing.T) {
 			t.Fatalf("lease %d got %+v", held[i], r)
 		}
 	}
-	if alive := l.leases.byID.len(); alive != len(held) {
+	if alive := l.leases.byExpiry.len(); alive != len(held) {
 		t.Errorf("%d are alive, and %d held", alive, len(held))
 	}
 	l.do(Command{Kind: KindRevoke, Lease: 1})
 	l.pass(10_001)
-	if left := l.leases.byID.len() + len(l.deadlines.byID) + len(l.deadlines.timers); left != 0 {
+	if left := l.leases.byExpiry.len() + len(l.deadlines.byID) + len(l.deadlines.timers); left != 0 {
 		t.Errorf("%d leases, deadlines and timers are left", left)
 	}
 }

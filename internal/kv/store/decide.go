@@ -16,18 +16,16 @@ const (
 	PreviousBytesMax = 256 << 20
 )
 
-// What a change takes in an entry at most, beside its key and value.
-const deletionOverheadBytes, putOverheadBytes = 8, 5 * binary.MaxVarintLen64
-
 // entrySize adds up an entry against its bounds.
 type entrySize struct{ changes, previous int64 }
 
 // add counts one change, and reports whether the entry still fits.
 func (s *entrySize) add(change, previous *entry.KeyValue) bool {
+	const deletionOverhead, putOverhead = 8, 5 * binary.MaxVarintLen64
 	if change.Deleted() {
-		s.changes += keyValueBytes(change) + deletionOverheadBytes
+		s.changes += keyValueBytes(change) + deletionOverhead
 	} else {
-		s.changes += keyValueBytes(change) + putOverheadBytes
+		s.changes += keyValueBytes(change) + putOverhead
 	}
 	s.previous += keyValueBytes(previous)
 	return s.fits()

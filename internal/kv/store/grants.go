@@ -15,7 +15,7 @@ func grantOf(id RequestID) grantHash { return grantHash(max(xxhash.Sum64(id.Nonc
 
 // GrantedBy reports whether a request made the key lease that has this id now, and whether s knows.
 func (s *State) GrantedBy(lease int64, id RequestID) (made, known bool) {
-	r := s.leases.record(lease)
+	r := s.leases.byID.get(lease)
 	known = r.alive() && r.grant != unknownGrant
 	return known && r.grant == grantOf(id), known
 }

@@ -129,7 +129,7 @@ func (s *State) switchOver(quota Quota, im *Import, now entry.Stamp, fx *effects
 		l.Expiry += SwitchGraceMillis
 		leases, attached = append(leases, edit[Lease]{item: l}), attached+s.leases.countKeys(l.ID)
 	}
-	if attached != s.leases.attached.len() {
+	if attached != s.leases.attached {
 		return LeaseNotFound
 	}
 	after := s.usage()

@@ -16,7 +16,7 @@ func (s *State) Exceeds(c *Command, keys int) bool {
 		items, _ := c.Import.weigh()
 		return items > keys
 	case KindRevoke:
-		return s.leases.hasMoreKeys(c.Lease, keys)
+		return s.leases.countKeys(c.Lease) > keys
 	}
 	return false
 }
@@ -24,7 +24,7 @@ func (s *State) Exceeds(c *Command, keys int) bool {
 // HousekeepingExceeds is Exceeds for what Housekeep would do.
 func (s *State) HousekeepingExceeds(now entry.Stamp, keys int) bool {
 	next, leased := s.leases.nextToExpire()
-	return leased && now.Clock > next.Expiry && s.leases.hasMoreKeys(next.ID, keys)
+	return leased && now.Clock > next.Expiry && s.leases.countKeys(next.ID) > keys
 }
 
 // keysLeft takes the keys of txn's compares and of both its branches from left.

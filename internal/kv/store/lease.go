@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -38,28 +37,10 @@ func leaseFrom(now entry.Stamp, id, ttl int64) Lease {
 	return Lease{ID: id, TTL: ttl, Expiry: now.Clock + ttl*1000}
 }
 
-// An attachment owns its key's bytes: the key's versions come and go under it.
-type attachment struct {
-	lease int64
-	key   string
-}
-
-// A leaseRecord is all that is known under a lease's id, in one place so that a change copies one path. Keys can
-// name a lease that is not alive, as during an import. The record then has only its ID and size.
-type leaseRecord struct {
-	Lease
-	grant grantHash
-	// size is that of the entry that would delete its keys. Those go at one revision and its expiry
-	// cannot be refused, so the put that would make that entry too large is refused instead.
-	size entrySize
-}
-
-func (r *leaseRecord) alive() bool { return r.TTL != 0 }
-
 type leaseTable struct {
-	byID     tree[leaseRecord]
+	byID     leaseIndex
 	byExpiry tree[Lease] // the leases that are alive
-	attached tree[attachment]
+	attached int         // the keys of all
 }
 
 func byID(a, b Lease) int { return cmp.Compare(a.ID, b.ID) }
@@ -75,50 +56,41 @@ func (t *leaseTable) nextToExpire() (Lease, bool) {
 	return l, found && !l.Active
 }
 
-func byLeaseAndKey(a, b attachment) int {
-	if a.lease != b.lease {
-		return cmp.Compare(a.lease, b.lease)
-	}
-	return strings.Compare(a.key, b.key)
-}
-
-func (t *leaseTable) record(id int64) leaseRecord {
-	r, _ := t.byID.get(func(r leaseRecord) int { return cmp.Compare(r.ID, id) })
-	r.ID = id
-	return r
-}
-
 func (t *leaseTable) get(id int64) (Lease, bool) {
-	if r := t.record(id); r.alive() {
+	if r := t.byID.get(id); r.alive() {
 		return r.Lease, true
 	}
 	return Lease{}, false
 }
 
 // countKeys returns how many keys are attached to a lease, without visiting them.
-func (t *leaseTable) countKeys(id int64) int {
-	before := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), +1) })
-	through := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), -1) })
-	return through - before
+func (t *leaseTable) countKeys(id int64) int { return t.byID.get(id).keys.len() }
+
+func (t *leaseTable) size(id int64) entrySize { return t.byID.get(id).size }
+
+// A leaseGrowth is what some changes to keys do to each lease.
+type leaseGrowth map[int64]growth
+
+type growth struct {
+	size  entrySize
+	moves []keyMove
 }
-
-// hasMoreKeys reports whether a lease has more than so many keys. Its size usually tells.
-func (t *leaseTable) hasMoreKeys(id int64, keys int) bool {
-	return t.size(id).changes > int64(keys)*deletionOverheadBytes && t.countKeys(id) > keys
-}
-
-func (t *leaseTable) size(id int64) entrySize { return t.record(id).size }
-
-// A leaseGrowth is how much some changes add to the size of each lease.
-type leaseGrowth map[int64]entrySize
 
 // add follows a key from one version to the next. Either may be nil.
 func (g leaseGrowth) add(old, current *entry.KeyValue) {
+	moves := old == nil || current == nil || old.Lease != current.Lease
+	note := func(kv *entry.KeyValue, size entrySize) {
+		its := g[kv.Lease]
+		if its.size = its.size.plus(size); moves {
+			its.moves = append(its.moves, keyMove{kv.Key, kv == old})
+		}
+		g[kv.Lease] = its
+	}
 	if old != nil && old.Lease != 0 {
-		g[old.Lease] = g[old.Lease].minus(deletionSize(old))
+		note(old, entrySize{}.minus(deletionSize(old)))
 	}
 	if current != nil && current.Lease != 0 {
-		g[current.Lease] = g[current.Lease].plus(deletionSize(current))
+		note(current, deletionSize(current))
 	}
 }
 
@@ -133,62 +105,41 @@ func (s *State) overfillsLease(quota Quota, changes []entry.KeyValue) bool {
 		growth.add(old, current)
 	}
 	for id, more := range growth {
-		if size := s.leases.size(id).plus(more); !size.fits() || more.changes > 0 && !quota.mayDelete(size) {
+		if size := s.leases.size(id).plus(more.size); !size.fits() || more.size.changes > 0 && !quota.mayDelete(size) {
 			return true
 		}
 	}
 	return false
 }
 
-// apply makes an entry's edits, and notes its growth, which it uses up. A lease that is new is noted as made by grant.
+// apply makes an entry's edits, and its growth, whose keys were added in order and which it uses up. A lease that is new is noted as made by grant.
 func (t *leaseTable) apply(edits []edit[Lease], grant grantHash, growth leaseGrowth) {
-	records := make([]edit[leaseRecord], 0, len(edits)+len(growth))
+	records := slices.Grow(make([]leaseRecord, 0, 1), max(len(edits), len(growth)))
+	queue := make([]edit[Lease], 0, 2)
 	put := func(r leaseRecord) {
-		r.size = r.size.plus(growth[r.ID])
+		more, keys := growth[r.ID], r.keys.len()
 		delete(growth, r.ID)
-		records = append(records, edit[leaseRecord]{r, !r.alive() && r.size == entrySize{}})
+		r.size, r.keys = r.size.plus(more.size), r.keys.with(more.moves)
+		records, t.attached = append(records, r), t.attached+r.keys.len()-keys
 	}
 	for _, e := range lastEdits(edits, func(a, b edit[Lease]) int { return byID(a.item, b.item) }) {
-		r := t.record(e.item.ID)
-		if !r.alive() {
+		r := t.byID.get(e.item.ID)
+		if r.alive() {
+			queue = append(queue, edit[Lease]{item: r.Lease, remove: true})
+		} else {
 			r.grant = grant
 		}
-		r.Lease = e.item // which is only an ID if it is removed
+		if r.Lease = e.item; r.alive() { // one that is removed has only its ID
+			queue = append(queue, e)
+		}
 		put(r)
 	}
 	for id, more := range growth {
-		if more != (entrySize{}) {
-			put(t.record(id))
+		if more.size != (entrySize{}) || len(more.moves) > 0 {
+			put(t.byID.get(id))
 		}
 	}
-	var queue []edit[Lease]
-	t.byID = t.byID.with(records, func(a, b leaseRecord) int { return cmp.Compare(a.ID, b.ID) }, func(old, current leaseRecord) {
-		if old.Lease == current.Lease {
-			return
-		}
-		if old.alive() {
-			queue = append(queue, edit[Lease]{item: old.Lease, remove: true})
-		}
-		if current.alive() {
-			queue = append(queue, edit[Lease]{item: current.Lease})
-		}
-	})
-	t.byExpiry = t.byExpiry.with(queue, byExpiry, nil)
-}
-
-// appendReattachment appends what it takes to follow a key from one version to
-// the next. Either may be nil.
-func appendReattachment(edits []edit[attachment], old, current *entry.KeyValue) []edit[attachment] {
-	if old != nil && current != nil && old.Lease == current.Lease {
-		return edits
-	}
-	if old != nil && old.Lease != 0 {
-		edits = append(edits, edit[attachment]{attachment{old.Lease, string(old.Key)}, true})
-	}
-	if current != nil && current.Lease != 0 {
-		edits = append(edits, edit[attachment]{attachment{current.Lease, string(current.Key)}, false})
-	}
-	return edits
+	t.byID, t.byExpiry = t.byID.with(records), t.byExpiry.with(queue, byExpiry, nil)
 }
 
 // Lease returns the key lease with this id, if it is alive.
@@ -202,16 +153,14 @@ func (s *State) Leases() iter.Seq[Lease] {
 // LeaseKeys yields the keys that are attached to a lease, in order.
 func (s *State) LeaseKeys(id int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		from := func(a attachment) int { return byLeaseAndKey(a, attachment{lease: id}) }
-		s.leases.attached.ascend(from, func(a attachment) bool { return a.lease == id && yield([]byte(a.key)) })
+		s.leases.byID.get(id).keys.ascend("", func(key string) bool { return yield([]byte(key)) })
 	}
 }
 
 // leaseKeyFrom returns the first of a lease's keys that is not before start.
 func (s *State) leaseKeyFrom(id int64, start []byte) (key []byte, found bool) {
-	first := attachment{id, string(start)}
-	s.leases.attached.ascend(func(a attachment) int { return byLeaseAndKey(a, first) }, func(a attachment) bool {
-		key, found = []byte(a.key), a.lease == id
+	s.leases.byID.get(id).keys.ascend(string(start), func(first string) bool {
+		key, found = []byte(first), true
 		return false
 	})
 	return key, found
@@ -242,9 +191,7 @@ func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
 // endLease adds the end of a lease to fx, and returns the deletions of its keys.
 func (s *State) endLease(id int64, fx *effects) (deletions []entry.KeyValue) {
 	fx.leases = []edit[Lease]{{item: Lease{ID: id}, remove: true}}
-	if s.leases.hasMoreKeys(id, fanout) {
-		deletions = make([]entry.KeyValue, 0, s.leases.countKeys(id))
-	}
+	deletions = slices.Grow(deletions, s.leases.countKeys(id))
 	for key := range s.LeaseKeys(id) {
 		deletions = append(deletions, entry.KeyValue{Key: key})
 	}

@@ -27,7 +27,7 @@ func TestALeaseExpiresOnTimeAfterItsLastRenewal(t *testing.T) {
 	if _, alive := l.Lease(7); alive || len(changes) != 2 || string(changes[0].Key) != "a" || l.Get([]byte("moved")) == nil {
 		t.Fatalf("expiry made the changes %v", changes)
 	}
-	if body := l.Housekeep(l.now); body != nil || l.leases.attached.len()+l.leases.byExpiry.len() != 0 {
+	if body := l.Housekeep(l.now); body != nil || l.leases.attached+l.leases.byExpiry.len() != 0 {
 		t.Fatal("something of the lease is left")
 	}
 }
@@ -151,7 +151,7 @@ func TestALeaseTakesNoMoreThanOneRevisionCanDelete(t *testing.T) {
 			if l.pass(11_000); l.Keys() != 1 || l.Revision() != before+1 {
 				t.Fatalf("the expiry took %d revisions and left %d keys", l.Revision()-before, l.Keys())
 			}
-			if l.pass(100_000); l.leases.byID.len() != 0 {
+			if l.pass(100_000); l.leases.byID != (leaseIndex{}) {
 				t.Error("the sizes outlive their leases")
 			}
 		})

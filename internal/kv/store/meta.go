@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -104,7 +103,7 @@ func decodeMeta(meta []byte) (*State, error) {
 }
 
 func (s *State) loadKeys(keys []*entry.KeyValue) error {
-	leased, growth := map[int64][]attachment{}, leaseGrowth{}
+	growth := leaseGrowth{}
 	for i, kv := range keys {
 		if kv.Deleted() || i > 0 && bytes.Compare(keys[i-1].Key, kv.Key) >= 0 {
 			return fmt.Errorf("%w: key %d is deleted or out of order", codec.ErrCorrupt, i)
@@ -113,15 +112,8 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 		s.resident += residentBytes(kv)
 		s.memory += memoryBytes(kv)
 		growth.add(nil, kv)
-		if kv.Lease != 0 {
-			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})
-		}
 	}
-	var attached []attachment
-	for _, id := range slices.Sorted(maps.Keys(leased)) {
-		attached = append(attached, leased[id]...)
-	}
-	s.keys, s.leases.attached = newKeyTable(keys, s.resident), newTree(attached)
+	s.keys = newKeyTable(keys, s.resident)
 	s.leases.apply(nil, unknownGrant, growth)
 	return nil
 }

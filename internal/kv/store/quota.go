@@ -14,7 +14,7 @@ const (
 	keyOverheadBytes = 224
 	// attachmentOverheadBytes is a leased key's place in a tree whose nodes may be half empty. It has a copy of the key too.
 	attachmentOverheadBytes = 48
-	// leaseOverheadBytes is a Lease in two trees whose nodes may be half empty.
+	// leaseOverheadBytes is about what a lease takes in its index and in the order of expiry.
 	leaseOverheadBytes = 128
 )
 

@@ -179,7 +179,6 @@ func (s *State) advance(e runEntry, growth leaseGrowth) {
 // editKeys makes edits, which are in key order, one to a key. It fills replaced, unless
 // that is nil, with the old version of each. It leaves the leases' growth for its caller to apply.
 func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyValue, growth leaseGrowth) {
-	var attachments []edit[attachment]
 	var vacated []edit[vacancy]
 	s.keys.edit(edits, s.resident, func(old, current *entry.KeyValue) {
 		if len(replaced) > 0 {
@@ -188,17 +187,12 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		s.bytes += keyValueBytes(current) - keyValueBytes(old)
 		s.resident += residentBytes(current) - residentBytes(old)
 		s.memory += memoryBytes(current) - memoryBytes(old)
-		if attachments == nil && old != nil && old.Lease != 0 && current == nil {
-			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
-		}
-		attachments = appendReattachment(attachments, old, current)
 		growth.add(old, current)
 		if old != nil && current == nil && isPlace(old) {
 			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), revision}})
 		}
 	})
 	s.vacancies.add(vacated, revision)
-	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
 }
 
 // keyValueBytes returns the size of a key and its value.
