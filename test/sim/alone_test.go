@@ -134,7 +134,7 @@ func TestTheOnlyVoterWaitsOnADiskThatLacksConfirmedWrites(t *testing.T) {
 
 // startTwin starts a second process under n's name, on another machine, from a snapshot of n's volume.
 func (n *node) startTwin() *node {
-	twin := newNode(n.w, n.index)
+	twin := newNode(n.w, n.index, n.w.next())
 	twin.disk, twin.dirLock.boots = n.disk.Clone(), n.dirLock.boots+1
 	twin.start()
 	return twin
@@ -169,7 +169,7 @@ func TestTheOnlyVoterServesNothingOnceItsLeaseHasLapsed(t *testing.T) {
 func TestACloneOfALoneNodeThatTrustsNoDiskWaitsForTheLease(t *testing.T) {
 	tell(t, usualPlan(1, 1), func(w *world) {
 		first, holder := w.holder(), w.head.Holder
-		clone := newNode(w, first.index)
+		clone := newNode(w, first.index, w.next())
 		clone.disk = first.disk.Clone()
 		w.idle = true
 		clone.start()

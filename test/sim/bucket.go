@@ -139,35 +139,36 @@ func (n *node) limitBucketLink(bytesPerSecond int64) {
 
 // request has land happen at the bucket once or never, and not necessarily
 // before it returns.
-func request[T any](r remote, ctx context.Context, writes bool, land func() (T, error)) (T, error) {
+func request[T any](r remote, ctx context.Context, verb, object string, land func() (T, error)) (T, error) {
 	var none, answer T
 	p, w, weather := r.p, r.p.w, &r.p.node.weather
+	d, writes := p.node.luck.request(verb, object), verb == "put" || verb == "delete"
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
 	latency := w.bucketLatency / time.Duration(w.running.parallel) / 2
-	there, back := w.about(latency), w.about(latency+weather.slowReplies)
+	there, back := d.about(latency), d.about(latency+weather.slowReplies)
 	if writes {
 		if err := bucket.CheckGuard(ctx); err != nil {
 			return none, err
 		}
-		there += w.about(weather.slowWrites)
+		there += d.about(weather.slowWrites)
 	}
 	took, lands, answers := there+back, true, true
 	switch {
 	case weather.outages > 0:
-		took, lands, answers = w.between(10*ms, requestTimeout), false, false
+		took, lands, answers = d.between(10*ms, requestTimeout), false, false
 	case writes && weather.refusesPuts, !writes && weather.refusesReads:
 		lands, answers = false, false
 	case !writes && w.throttlesRead():
 		lands, answers = false, false
-	case w.chance(weather.flaky):
-		lands, answers = w.chance(0.7), false
-		if w.chance(0.5) {
-			took = w.between(10*ms, requestTimeout)
+	case d.chance(weather.flaky):
+		lands, answers = d.chance(0.7), false
+		if d.chance(0.5) {
+			took = d.between(10*ms, requestTimeout)
 		}
-		if w.chance(0.5) {
-			there = w.between(100*ms, 8*second)
+		if d.chance(0.5) {
+			there = d.between(100*ms, 8*second)
 		}
 	}
 	var err error
@@ -191,7 +192,7 @@ func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 		r.p.w.recordReads++
 	}
 	var etag string
-	data, err := request(r, ctx, false, func() (data []byte, err error) {
+	data, err := request(r, ctx, "get", name, func() (data []byte, err error) {
 		data, etag, err = r.p.w.objects.Get(context.Background(), name)
 		return data, err
 	})
@@ -214,7 +215,7 @@ func (r remote) GetRange(ctx context.Context, name string, offset, length int64)
 			return nil, err
 		}
 	}
-	data, err := request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
+	data, err := request(r, ctx, "get", name, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
 	return data, cmp.Or(err, r.download(ctx, len(data)))
 }
 
@@ -225,7 +226,7 @@ func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error
 	if r.p.node.weather.ignoresLists {
 		return nil, errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
 	}
-	return request(r, ctx, false, func() ([]bucket.Object, error) { return r.p.w.objects.List(context.Background(), prefix) })
+	return request(r, ctx, "list", prefix, func() ([]bucket.Object, error) { return r.p.w.objects.List(context.Background(), prefix) })
 }
 
 func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
@@ -265,7 +266,7 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		}
 		return r.p.landPut(name, data, cond)
 	}
-	return request(r, ctx, true, func() (string, error) { return r.p.landPut(name, data, cond) })
+	return request(r, ctx, "put", name, func() (string, error) { return r.p.landPut(name, data, cond) })
 }
 
 type slowChunk struct {
@@ -288,10 +289,10 @@ func (r remote) riskCollision(ctx context.Context, name string, d time.Duration)
 }
 
 func (r remote) Delete(ctx context.Context, name string) error {
-	_, err := request(r, ctx, true, func() (any, error) {
+	_, err := request(r, ctx, "delete", name, func() (any, error) {
 		w := r.p.w
 		err := w.objects.Delete(context.Background(), name)
-		if w.chance(0.02) {
+		if r.p.node.luck.upkeep.chance(0.02) {
 			w.checkBucket()
 		}
 		return nil, err

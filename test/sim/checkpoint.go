@@ -21,12 +21,12 @@ func (p *process) openCheckpoint(local wal.Contents) {
 	if w := p.w; w.checkpoints {
 		hold := int64(math.MaxInt64)
 		if !w.steadyCheckpoints {
-			hold = pick[int64](w.dice, 8<<10, 64<<10, 1<<20)
+			hold = pick[int64](p.node.luck.checkpoints, 8<<10, 64<<10, 1<<20)
 			p.node.rotCheckpoint()
 		}
 		p.checkpoint = checkpoint.New(checkpoint.Options{
 			FS: p.node.disk, DataDir: dataDir, Logger: w.logger(p.node.name),
-			BatchBytes: 4 << 10, HoldBytes: hold, FileBytes: 256, WorkMin: pick[int64](w.dice, 2_000, 20_000),
+			BatchBytes: 4 << 10, HoldBytes: hold, FileBytes: 256, WorkMin: pick[int64](p.node.luck.checkpoints, 2_000, 20_000),
 		}, local)
 	}
 }
@@ -34,11 +34,11 @@ func (p *process) openCheckpoint(local wal.Contents) {
 // rotCheckpoint now and then damages a file. Unlike damage to the log, that excuses nothing.
 func (n *node) rotCheckpoint() {
 	dir := path.Join(dataDir, checkpoint.Dir)
-	if names, _ := n.disk.List(dir); len(names) > 0 && n.w.chance(0.2) {
-		name := path.Join(dir, pick(n.w.dice, names...))
+	if names, _ := n.disk.List(dir); len(names) > 0 && n.luck.checkpoints.chance(0.2) {
+		name := path.Join(dir, pick(n.luck.checkpoints, names...))
 		if data, _ := n.disk.ReadFile(name); len(data) > 0 {
 			n.say("CHECKPOINT DAMAGED in %s", name)
-			data[n.w.IntN(len(data))] ^= 1
+			data[n.luck.checkpoints.IntN(len(data))] ^= 1
 			n.disk.WriteFile(name, data)
 		}
 	}
@@ -56,14 +56,14 @@ func (p *process) keepCheckpoint() {
 	step = func() {
 		if n := p.node; p.w.now >= n.diskHangs && !p.checkpointHangs {
 			if n.diskFails {
-				n.failDiskAfter(p.w.IntN(6))
+				n.failDiskAfter(n.luck.checkpoints.IntN(6))
 			}
 			p.checkpoint.Step(p.steadyTime(), checkpointed{p})
 			n.disk.Inject(nil)
 		}
-		p.after(p.w.about(100*ms), step)
+		p.after(p.node.luck.checkpoints.about(100*ms), step)
 	}
-	p.after(p.w.about(100*ms), step)
+	p.after(p.node.luck.checkpoints.about(100*ms), step)
 }
 
 // localLog returns what the protocol's writes are made to.

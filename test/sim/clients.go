@@ -10,6 +10,7 @@ import (
 
 // clients make requests at any node, paused ones too, and check every answer.
 type clients struct {
+	arrivals  dice
 	idle      bool
 	writes    []*write // by number
 	keyLeases []*keyLease
@@ -61,13 +62,13 @@ func (p *process) collectCalls() {
 const burstRequests = 20
 
 func (w *world) startClients() {
-	w.after(w.about(w.requestGap), w.startClients)
+	w.after(w.arrivals.about(w.requestGap), w.startClients)
 	burst := 1
-	if w.chance(0.02) {
+	if w.arrivals.chance(0.02) {
 		burst = burstRequests
 	}
 	for range burst {
-		w.makeRequest()
+		w.using(w.arrivals.next(), w.makeRequest)
 	}
 }
 

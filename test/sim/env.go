@@ -39,7 +39,7 @@ func (p *process) ReadHead(done func(head.Version, error)) {
 		if p.node.weather.cannotGet == objname.Head {
 			return head.Version{}, errUnavailable
 		}
-		v, err := request(remote{p}, p.ctx, false, func() (head.Version, error) { return p.w.head, nil })
+		v, err := request(remote{p}, p.ctx, "get", objname.Head, func() (head.Version, error) { return p.w.head, nil })
 		if err != nil {
 			return v, err
 		}
@@ -178,7 +178,7 @@ func (p *process) Restore(from *store.State, done func(*store.State, head.Versio
 		return
 	}
 	p.spawn(func() {
-		p.w.running.parallel = max(pick(p.w.dice, 2, 8, 16, 64), p.w.restoreReadsMin)
+		p.w.running.parallel = max(pick(p.node.luck.upkeep, 2, 8, 16, 64), p.w.restoreReadsMin)
 		state, v, err := p.restore(from)
 		if p.dead {
 			return
@@ -213,7 +213,7 @@ func (p *process) tendKeeper() {
 	p.spawn(func() {
 		defer k.Close()
 		p.w.running.parallel = 4
-		for p.sleep(ctx, p.w.about(second)) == nil {
+		for p.sleep(ctx, p.node.luck.upkeep.about(second)) == nil {
 			k.Obey(p.head.Keep)
 			var damage *archive.DamageError
 			if err := k.Step(ctx); errors.As(err, &damage) {

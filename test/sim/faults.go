@@ -63,8 +63,8 @@ func (w *world) wreak(d time.Duration) {
 	w.diskLoss = pick(w.dice, 0, 0.3, 0.9)
 	w.pileUp = pick(w.dice, 0, 0.3, 0.6)
 	w.reckless = w.chance(0.1)
-	w.beginRollouts()
-	w.beginOutages()
+	w.using(w.next(), w.beginRollouts)
+	w.using(w.next(), w.beginOutages)
 
 	gap := pick(w.dice, 300*ms, second, 3*second)
 	for end := w.now + d; w.now < end; w.runFor(w.between(gap/8, 2*gap)) {
@@ -86,21 +86,25 @@ func (w *world) wreak(d time.Duration) {
 	}
 }
 
-func (w *world) strike(n *node) {
+// strike begins a fault of one of the run's kinds, with dice of its own.
+func (w *world) strike(n *node) { w.using(w.next(), func() { w.beginFault(n) }) }
+
+func (w *world) beginFault(n *node) {
 	if len(w.kinds) == 0 {
 		return
 	}
 	if w.chance(w.pileUp) {
 		w.strike(pick(w.dice, n, n, pick(w.dice, w.nodes...)))
 	}
+	lasts, own := w.between(w.lastMax/16, w.lastMax), w.dice
 	undo := pick(w.dice, w.kinds...)(w, n)
 	var end func()
 	end = func() {
 		end = func() {}
-		undo()
+		w.using(own, undo)
 	}
 	w.active = append(w.active, &end)
-	w.after(w.between(w.lastMax/16, w.lastMax), func() { end() })
+	w.after(lasts, func() { end() })
 }
 
 func (w *world) moment(m moment, n *node) {
@@ -108,16 +112,22 @@ func (w *world) moment(m moment, n *node) {
 		w.trap[m] = nil
 		spring(n)
 	}
-	if len(w.kinds) > 0 && w.chance(w.ambush[m]) {
-		if w.chance(0.25) {
-			n = pick(w.dice, w.nodes...)
+	if series := n.luck.ambushes[m]; len(w.kinds) > 0 && series.chance(w.ambush[m]) {
+		d := series.next()
+		if d.chance(0.25) {
+			n = pick(d, w.nodes...)
 		}
-		w.after(pick(w.dice, 0, w.between(ms/10, 200*ms)), func() { w.strike(n) })
+		w.after(pick(d, 0, d.between(ms/10, 200*ms)), func() { w.using(d, func() { w.beginFault(n) }) })
 	}
 }
 
 // restart brings a node back, perhaps without all that its disk held.
 func (n *node) restart() {
+	n.w.using(n.luck.life.next(), n.harmDisk)
+	n.start()
+}
+
+func (n *node) harmDisk() {
 	w := n.w
 	if n.process == nil && w.chance(w.diskLoss) {
 		switch others := w.forgetful(n); {
@@ -133,7 +143,6 @@ func (n *node) restart() {
 			pick(w.dice, n.wipeDisk, n.rollBackDisk, n.rollBackDisk, n.damageDisk)()
 		}
 	}
-	n.start()
 }
 
 // forgetful counts the nodes, but for one, that lost entries and have not been

@@ -75,7 +75,7 @@ func (p *process) call(q *process, question []byte) ([]byte, error) {
 	p.noteBorrowed()
 	w := p.w
 	there, back := w.path(p.node, q.node), w.path(q.node, p.node)
-	if p.sleep(p.ctx, w.about(3*w.linkLatency+there.delay+back.delay)) != nil || q.dead || q.paused || there.cuts+back.cuts > 0 {
+	if p.sleep(p.ctx, there.about(3*w.linkLatency+there.delay+back.delay)) != nil || q.dead || q.paused || there.cuts+back.cuts > 0 {
 		return nil, errNoAnswer
 	}
 	if q.lender == nil {

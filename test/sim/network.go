@@ -32,6 +32,15 @@ type route struct {
 	lag   time.Duration // a delay that does not vary
 	loss  float64
 	bandwidth
+	dice
+}
+
+func (w *world) openNetwork(d dice) {
+	for from := range nodesMax {
+		for to := range nodesMax {
+			w.paths[from][to].dice = d.fork(from, to)
+		}
+	}
 }
 
 // A link is what a process has of one other node.
@@ -107,7 +116,7 @@ func (p *process) SendAhead(to string, m protocol.Message) {
 		return
 	}
 	s, path := q.links[p.node.index].stream, w.path(p.node, q.node)
-	if s == nil || s.to != p || w.chance(path.loss) {
+	if s == nil || s.to != p || path.chance(path.loss) {
 		return
 	}
 	var arrive func()
@@ -120,7 +129,7 @@ func (p *process) SendAhead(to string, m protocol.Message) {
 			(&stream{from: p, to: q}).deliver([]protocol.Message{m})
 		}
 	}
-	w.after(path.lag+w.about(w.linkLatency+path.delay), arrive)
+	w.after(path.lag+path.about(w.linkLatency+path.delay), arrive)
 }
 
 func (p *process) Queued(to string) (bytes int64) {
@@ -161,7 +170,7 @@ func (p *process) dial(n *node) {
 		return
 	}
 	l.dialing = true
-	p.after(3*w.about(w.linkLatency), func() {
+	p.after(3*w.path(p.node, n).about(w.linkLatency), func() {
 		l.dialing = false
 		switch q := n.process; {
 		case !l.met || n.dark || w.path(p.node, n).cuts > 0:
@@ -241,13 +250,13 @@ func (n *node) limitPeerLinks(bytesPerSecond int64) {
 // transmit has a batch that has left its sender arrive after a while, or be lost.
 func (w *world) transmit(s *stream, batch []protocol.Message) {
 	path := s.path()
-	if w.chance(path.loss) {
+	if path.chance(path.loss) {
 		if !w.datagrams {
 			w.breakStream(s)
 		}
 		return
 	}
-	at := w.now + path.lag + w.about(w.linkLatency+path.delay)
+	at := w.now + path.lag + path.about(w.linkLatency+path.delay)
 	if !w.datagrams {
 		at = max(at, s.arrival)
 	}

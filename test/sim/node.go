@@ -24,6 +24,7 @@ type node struct {
 	w       *world
 	index   int
 	name    string
+	luck    luck
 	process *process // or nil
 	dark    bool     // it has no power, so it does not even refuse connections
 
@@ -55,14 +56,14 @@ type node struct {
 	delayedBlindly bool
 }
 
-func newNode(w *world, index int) *node {
+func newNode(w *world, index int, d dice) *node {
 	n := &node{
-		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
-		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
+		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(), luck: newLuck(d),
+		clockRate: 1000 + pick(d, -w.drift, 0, w.drift),
 	}
 	n.leaderTimeout, n.diskCapacity = w.config.LeaderTimeout, w.diskBytes
 	if len(w.leaderTimeouts) > 0 {
-		n.leaderTimeout = pick(w.dice, w.leaderTimeouts...)
+		n.leaderTimeout = pick(d, w.leaderTimeouts...)
 	}
 	n.limitBucketLink(w.bucketBytesPerSecond)
 	return n
@@ -95,7 +96,7 @@ func (w *world) holder() *node {
 		return w.heir
 	}
 	if w.head.Holder.Name == "" {
-		return pick(w.dice, w.nodes...)
+		return w.nodes[int(w.now/ms)%len(w.nodes)]
 	}
 	return w.node(w.head.Holder.Name)
 }
@@ -133,7 +134,7 @@ func (n *node) losePower() {
 	}
 	n.dark = true
 	n.dirLock.boots++
-	n.disk.Crash(n.w.Rand)
+	n.disk.Crash(n.luck.disk.next().Rand)
 }
 
 // stop asks the process to leave the cluster, and calls then once it has exited.
@@ -213,16 +214,16 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 		w.fail("%v has two writes of its log in flight", p.self)
 	}
 	p.writing = &write
-	w.after(max(0, n.diskHangs-w.now)+w.about(w.diskLatency), func() {
+	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
 		if p.dead {
 			return
 		}
 		p.writing = nil
 		if n.diskFails {
-			n.failDiskAfter(w.IntN(3))
+			n.failDiskAfter(n.luck.disk.IntN(3))
 		}
 		err := write.ApplyTo(p.localLog())
-		if w.chance(0.1) {
+		if n.luck.disk.chance(0.1) {
 			_ = p.log.Prepare() // a log is correct without it
 		}
 		n.disk.Inject(nil)
@@ -238,7 +239,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 // abandonLog leaves the disk as a process does that dies, perhaps in mid-write.
 func (p *process) abandonLog() {
 	if n := p.node; p.writing != nil {
-		n.failDiskAfter(p.w.IntN(6))
+		n.failDiskAfter(n.luck.disk.IntN(6))
 		_ = p.writing.ApplyTo(p.localLog())
 		n.disk.Inject(nil)
 	}

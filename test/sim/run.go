@@ -116,11 +116,14 @@ func (w *world) probe(limit time.Duration, nodes []*node) (served func(*node) bo
 	var (
 		read   [nodesMax]bool
 		writes [nodesMax]*write
+		d      = w.next()
 	)
 	for _, n := range nodes {
 		if p := n.process; p != nil && p.replica != nil {
-			writes[n.index] = w.newWrite(p)
-			p.write(writes[n.index], limit)
+			w.using(d.fork(n.index), func() {
+				writes[n.index] = w.newWrite(p)
+				p.write(writes[n.index], limit)
+			})
 			p.read(limit, func() { read[n.index] = true })
 		}
 	}
@@ -136,7 +139,7 @@ var (
 // lose strikes n with a fault that never ends, and returns the rest of the nodes.
 func (w *world) lose(n *node, kinds []fault, nodes []*node) []*node {
 	w.say("", "A LASTING FAULT")
-	pick(w.dice, kinds...)(w, n)
+	w.using(w.next(), func() { pick(w.dice, kinds...)(w, n) })
 	return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
 }
 

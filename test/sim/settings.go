@@ -43,13 +43,13 @@ func (w *world) beginRollouts() {
 		w.say("", "A ROLLOUT of %+v", flags)
 		spread := pick(w.dice, 200*ms, 2*second)
 		for _, n := range w.nodes {
-			w.after(w.about(spread), func() {
+			w.later(w.about(spread), func() {
 				if len(w.kinds) > 0 {
 					n.restartWith(flags, w.chance(0.5))
 				}
 			})
 		}
-		w.after(w.between(3*second, 10*second), func() { roll(next, flags) })
+		w.later(w.between(3*second, 10*second), func() { roll(next, flags) })
 	}
 	roll(&w.rollout, nil)
 }

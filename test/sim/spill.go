@@ -36,9 +36,9 @@ func (w *world) beginOutages() {
 		heal()
 	}
 	w.active = append(w.active, &end)
-	w.after(w.between(3*second, 15*second), func() {
+	w.later(w.between(3*second, 15*second), func() {
 		end()
-		w.after(w.between(200*ms, 5*second), w.beginOutages)
+		w.later(w.between(200*ms, 5*second), w.beginOutages)
 	})
 }
 
@@ -53,12 +53,12 @@ func (p *process) SpillChunk(after entry.Position, records []entry.Record, done 
 	p.spilling = func() (head.Chunk, error) {
 		return p.archive.SpillChunk(p.head.Cluster, after, p.withPrevious(records))
 	}
-	w.after(max(0, n.diskHangs-w.now)+w.about(w.diskLatency), func() {
+	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
 		if p.dead {
 			return
 		}
 		if n.diskFails {
-			n.failDiskAfter(w.IntN(6))
+			n.failDiskAfter(n.luck.disk.IntN(6))
 		}
 		c, err := p.spilling()
 		p.spilling = nil
@@ -82,7 +82,7 @@ func (p *process) noteSpilled(last entry.Position) {
 // abandonSpill leaves the spill as a process does that dies in mid-write.
 func (p *process) abandonSpill() {
 	if p.spilling != nil {
-		p.node.failDiskAfter(p.w.IntN(8))
+		p.node.failDiskAfter(p.node.luck.disk.IntN(8))
 		_, _ = p.spilling()
 		p.node.disk.Inject(nil)
 	}
@@ -91,7 +91,7 @@ func (p *process) abandonSpill() {
 // trimSpill deletes, in a while, the spilled chunks that the process's head has flushed.
 func (p *process) trimSpill() {
 	if len(p.spill.Chunks()) > 0 {
-		p.after(p.w.about(p.w.diskLatency), func() { _ = p.spill.Trim(p.head.Tip.Index) })
+		p.after(p.node.luck.disk.about(p.w.diskLatency), func() { _ = p.spill.Trim(p.head.Tip.Index) })
 	}
 }
 
@@ -105,7 +105,7 @@ func (p *process) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entr
 	w := p.w
 	w.spillReads++
 	ask(p, done, func() ([]*entry.Entry, error) {
-		if err := p.sleep(p.ctx, max(0, p.node.diskHangs-w.now)+w.about(w.diskLatency)); err != nil {
+		if err := p.sleep(p.ctx, max(0, p.node.diskHangs-w.now)+p.node.luck.disk.about(w.diskLatency)); err != nil {
 			return nil, err
 		}
 		entries, err := p.archive.EntriesAfter(p.ctx, c, after)

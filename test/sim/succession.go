@@ -28,9 +28,10 @@ func (p *plan) drawSuccession(d dice) {
 }
 
 // succession returns the setting for a process that starts.
-func (w *world) succession() protocol.Succession {
-	if w.mixedSuccession && w.chance(0.4) {
-		return pick(w.dice, protocol.SuccessionOff, protocol.SuccessionAuto, protocol.SuccessionAlways)
+func (n *node) succession() protocol.Succession {
+	w := n.w
+	if w.mixedSuccession && n.luck.life.chance(0.4) {
+		return pick(n.luck.life, protocol.SuccessionOff, protocol.SuccessionAuto, protocol.SuccessionAlways)
 	}
 	return w.config.Succession
 }

@@ -64,7 +64,7 @@ func (p *process) loadAtHand(kvs []*entry.KeyValue) {
 		}
 		if value, found := p.Find(kv.ValueID()); found {
 			kvs[i] = kv.WithValue(value)
-		} else if value, written := p.w.values[kv.ValueID()]; written && !p.w.chance(p.w.lostShare) {
+		} else if value, written := p.w.values[kv.ValueID()]; written && !p.node.luck.values.chance(p.w.lostShare) {
 			kvs[i] = kv.WithValue(value)
 		}
 	}
@@ -85,7 +85,7 @@ func (p *process) Load(versions []*entry.KeyValue, done func(error)) {
 	w := p.w
 	w.loads++
 	ask(p, func(_ any, err error) { done(err) }, func() (any, error) {
-		if p.sleep(p.ctx, max(0, w.loadsHang-w.now)+w.about(w.loadTime)) != nil || w.chance(w.failedLoadShare) {
+		if p.sleep(p.ctx, max(0, w.loadsHang-w.now)+p.node.luck.values.about(w.loadTime)) != nil || p.node.luck.values.chance(w.failedLoadShare) {
 			return nil, errLoadFailed
 		}
 		return nil, p.loadValues(p.ctx, versions)

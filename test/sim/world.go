@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -55,11 +54,13 @@ type world struct {
 }
 
 func newWorld(p plan, d dice, trace io.Writer) *world {
-	w := &world{plan: p, dice: d, trace: trace}
+	w := &world{plan: p, dice: d.fork("script"), trace: trace}
+	w.arrivals = d.fork("clients")
+	w.openNetwork(d.fork("network"))
 	w.openStorage()
 	w.openHistory()
 	for i := range p.nodeCount {
-		w.nodes = append(w.nodes, newNode(w, i))
+		w.nodes = append(w.nodes, newNode(w, i, d.fork("node", i)))
 	}
 	w.every(watchdogInterval, w.watchStreams)
 	w.every(valuesInterval, w.checkValuesOfOne)
@@ -210,28 +211,3 @@ func (q *eventQueue) pop() event {
 	}
 	return first
 }
-
-// dice are a run's only source of chance.
-type dice struct{ *rand.Rand }
-
-func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x636169726e))} }
-
-func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
-
-// about returns from half of mean to one and a half times it.
-func (d dice) about(mean time.Duration) time.Duration {
-	return mean/2 + time.Duration(d.Int64N(int64(mean)+1))
-}
-
-// between makes every order of magnitude from lo to hi as likely as any other.
-func (d dice) between(lo, hi time.Duration) time.Duration {
-	// Only steps that round alike on every machine, so that a seed means one thing.
-	doublings := 0
-	for lo<<(doublings+1) < hi {
-		doublings++
-	}
-	from := lo << d.IntN(doublings+1)
-	return from + time.Duration(d.Int64N(int64(min(from, hi-from))+1))
-}
-
-func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }

@@ -213,7 +213,8 @@ func deletions(s *store.State, doomed func(*entry.KeyValue) bool) (changes []ent
 func (p *process) write(x *write, timeout time.Duration) {
 	w, proposal := p.w, x.proposal
 	proposal.Repeat = x.inDoubt
-	if x.inDoubt && w.chance(0.5) {
+	d := w.next()
+	if x.inDoubt && d.chance(0.5) {
 		proposal.Command = store.Command{Kind: store.KindFence}
 	}
 	p.submit(replica.NewWrite(proposal), timeout, func(v store.Result, err error) {
@@ -226,10 +227,10 @@ func (p *process) write(x *write, timeout time.Duration) {
 			}
 		case errors.Is(err, store.ErrRefused) && !x.inDoubt:
 			w.deny(x, "refused")
-		case !proposal.ID.IsZero() && w.chance(0.8):
+		case !proposal.ID.IsZero() && d.chance(0.8):
 			x.inDoubt = true
-			if q := pick(w.dice, w.nodes...).process; q != nil && q.replica != nil {
-				q.write(x, w.patience())
+			if q := pick(d, w.nodes...).process; q != nil && q.replica != nil {
+				w.using(d, func() { q.write(x, w.patience()) })
 			}
 		}
 	})
