@@ -1,4 +1,4 @@
-# tallow-1: A leader steps down while the bucket refuses gets, and nobody serves (open)
+# tallow-1: A leader steps down while the bucket refuses gets, and nobody serves
 
 **Found by** an independent check of the promises, with real processes.
 
@@ -11,3 +11,8 @@ The guess at what sets it off is a put of the head that is answered with an erro
 **No fix was built.** It was found too late to test a change of the protocol. To try: count a follower as reaching the bucket only if it can also read the head.
 
 **Test.** `TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused` in test/sim. There one put that lands and times out is enough. Whether the real runs began so is not confirmed.
+
+## The ending
+
+**Fixed.** Once a put of its trial has landed, a follower also reads the records and the head, as a winner must. It tells the leader that it reaches the bucket only while those reads are answered.
+The test is no longer marked, and has a planted mistake.

@@ -15,7 +15,14 @@ func TestAFollowerCatchesUpInAnOutageOverALongLink(t *testing.T) {
 	tellOfCatchingUpFromTheSpill(t, catchUpPlan(256<<10), 0)
 }
 
-// Half a window has room for several times those writes.
+// The writes of a round trip fill about half a window.
+func TestAFollowerCatchesUpInAnOutageThoughTheWritesNearlyFillTheWindow(t *testing.T) {
+	p := catchUpPlan(2 << 10)
+	p.config.WindowBytes = 20 << 10
+	tellOfCatchingUpFromTheSpill(t, p, 0)
+}
+
+// A window has room for several times those writes.
 func TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks(t *testing.T) {
 	known.SlowBug(t, "outage-2", "does not serve")
 	p := catchUpPlan(2 << 10)
@@ -46,5 +53,7 @@ func tellOfCatchingUpFromTheSpill(t *testing.T, p plan, delay time.Duration) {
 
 func init() {
 	mistakes = append(mistakes, mistake{name: "a fetch is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
-		{"replication/protocol/spill.go", "spillReadsMax = 32", "spillReadsMax = 1"}}})
+		{"replication/protocol/spill.go", "spillReadsMax = 32", "spillReadsMax = 1"}}},
+		mistake{name: "a fetch is answered with half a window", story: "TestAFollowerCatchesUpInAnOutageThoughTheWritesNearly", edits: []edit{
+			{"replication/protocol/spill.go", "min(m.WindowBytes, m.BacklogBytes/2)", "min(m.WindowBytes, m.BacklogBytes)/2"}}})
 }

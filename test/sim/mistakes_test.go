@@ -410,11 +410,11 @@ var mistakes = []mistake{
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
-		{"replication/protocol/stepdown.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
+		{"replication/protocol/petition.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
 	{name: "a minority keeps the votes when its leader goes", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"replication/protocol/stepdown.go", " && !l.mayHoldQuorum()", ""}}},
+		{"replication/protocol/stepdown.go", " && l.canTakeOver(p)", ""}}},
 	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"replication/protocol/stepdown.go", "successor: successor, release", "successor: successor[:0], release"}}},
+		{"replication/protocol/stepdown.go", "successor: p.name, release", "release"}}},
 	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
 		{"replication/protocol/takeover.go", "(current || ", "(current || true || "}}},
 	{name: "a request for a seal is good until the next flush", story: "TestAnOldRequestForASealIsIgnored", edits: []edit{

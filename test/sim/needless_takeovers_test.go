@@ -7,7 +7,6 @@ import (
 )
 
 func TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused(t *testing.T) {
-	known.Bug(t, "tallow-1", "not so: every node answers a read")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		for _, n := range w.nodes {
 			n.weather.refusesReads = true

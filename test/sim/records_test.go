@@ -11,7 +11,7 @@ func init() { mistakes = append(mistakes, recordMistakes...) }
 
 var recordMistakes = []mistake{
 	{name: "every node petitions as it loses the leader", story: "TestAWinnerReadsNoRecord", edits: []edit{
-		{"replication/protocol/leaderless.go", "(true) && m.now >= v.since+m.commonSilence", "(true)"}}},
+		{"replication/protocol/petition.go", "max(v.since+m.commonSilence, v.petitionAt)", "v.petitionAt"}}},
 	{name: "records change while the winner lists them", story: "TestAWinnerReadsNoRecord", edits: []edit{
 		{"replication/protocol/ownrecord.go", " && !m.winnerLists()", ""}}},
 	{name: "a record that was refused is read again at once", story: "TestAThrottledWinnerGetsTheRecord", edits: []edit{

@@ -11,7 +11,7 @@ import (
 const mendLimit = 60 * second
 
 // swarm is the script of every seed.
-func swarm(w *world) { swarmThen(w, loseFollower, loseLeader, loseLeader, stopAll) }
+func swarm(w *world) { swarmThen(w, loseFollower, loseLeader, loseLeader, cutForGood, stopAll) }
 
 // swarmThen has faults strike, requires the cluster to mend, and plays one of the endings.
 func swarmThen(w *world, endings ...func(*world)) {

@@ -131,7 +131,12 @@ func (p *process) stored() entry.Index { return max(p.head.Tip.Index, p.archive.
 
 // loadSpilled loads those of kvs that spilled entries wrote.
 func (p *process) loadSpilled(kvs []*entry.KeyValue) {
-	wanted := slices.Clone(kvs)
+	wanted := make([]*entry.KeyValue, len(kvs))
+	for i, kv := range kvs {
+		if kv.NeedsLoading() { // one that is loaded may be of an entry that has since been dropped
+			wanted[i] = kv
+		}
+	}
 	_, err := p.archive.ReadSpilledValues(p.ctx, wanted, func(i int, value []byte) { kvs[i] = wanted[i].WithValue(slices.Clone(value)) })
 	if err != nil && !p.dead && !p.node.damaged {
 		p.w.fail("%v cannot read values from its spill: %v", p.self, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -36,12 +37,27 @@ func (w *world) hideLastChunks(count int, away fault) (back func()) {
 		for _, back := range backs {
 			back()
 		}
+		limit := 3 * w.config.Lease
+		if speed := leader.downlink.bytesPerSecond; speed > 0 {
+			// The winner needs the chunks, and the head before its bid and after it. Its link may carry nothing else.
+			limit = time.Duration(w.tailBytes()+2*int64(len(w.head.Encode()))) * second / time.Duration(speed)
+		}
 		leader.wipeDisk()
 		leader.start()
 		w.idle = false
 		w.runFor(second)
-		w.awaitService(3*w.config.Lease, w.others(leader)...)
+		w.awaitService(limit, w.others(leader)...)
 	}
+}
+
+// tailBytes returns the size of the chunks that the head does not name.
+func (w *world) tailBytes() (bytes int64) {
+	_, chunks, err := w.auditor().TraceTail(context.Background(), &w.head.Head, w.head.Tip.Index)
+	w.expect(err == nil && len(chunks) > 0, "a chunk is not named")
+	for _, c := range chunks {
+		bytes += c.Bytes
+	}
+	return bytes
 }
 
 func tailPlan() plan {
@@ -107,12 +123,7 @@ func TestAWinnerWaitsForAChunkThatIsOnlySlow(t *testing.T) {
 			p.valueBytes = 64 << 10
 			tell(t, p, func(w *world) {
 				back := w.hideLastChunks(1, cutOff)
-				_, chunks, err := w.auditor().TraceTail(context.Background(), &w.head.Head, w.head.Tip.Index)
-				w.expect(err == nil && len(chunks) > 0, "a chunk is not named")
-				var bytes int64
-				for _, c := range chunks {
-					bytes += c.Bytes
-				}
+				bytes := w.tailBytes()
 				for _, n := range w.nodes {
 					w.after(ms, func() { hinder(n, bytes) }) // since back clears the weather
 				}

@@ -81,6 +81,31 @@ func TestOfTheWritesThatWaitedForOneValueOnlyOneSwapsIt(t *testing.T) {
 	})
 }
 
+// The write has one value at hand, of an entry that never commits, and waits for another. By then the spill has an heir's entry at that revision.
+func TestAWriteWaitsForAValueWhileAnEntryThatItHasReadIsDropped(t *testing.T) {
+	p := spillPlan(3)
+	p.config.Succession, p.loadTime = always, ms
+	tellWithOutageLease(t, p, func(w *world) {
+		w.putCold([]byte("cold0"), p.valueBytes)
+		old, heal := w.holder(), bucketOutage(w, nil)
+		w.runFor(second)
+		reconnect := w.isolate(old)
+		w.loadsHang = w.now + 6*second
+		old.process.write(w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: []byte("cold1")}}, false), second)
+		compare := &pb.Compare{Key: []byte("cold"), RangeEnd: []byte("cole"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: make([]byte, p.valueBytes)}}
+		x, loads := w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: keyName(0)}}, false), w.loads
+		old.process.write(x, time.Hour)
+		w.until("an heir leads", func() bool { return w.holder() != old })
+		w.expect(w.loads > loads, "the write waits for a value")
+		w.runFor(500 * ms)
+		reconnect()
+		w.runFor(7 * second)
+		w.expect(len(old.process.spill.Chunks()) > 0, "the old leader has spilled")
+		heal()
+		w.until("it is answered", func() bool { return x.answered })
+	})
+}
+
 // Each value of these keys is replaced, and its successor leaves memory, before any load of it ends.
 func TestAWriteThatNeedsTheValuesOfBusyKeysIsNotPutOffForEver(t *testing.T) {
 	p := coldPlan()

@@ -101,7 +101,7 @@ func destruction(_ *world, n *node) func() {
 // zonedSwarm is the script of every seed with zones.
 func zonedSwarm(w *world) {
 	w.kinds = []fault{pick(w.dice, wholeZone(kill), wholeZone(powerLoss), wholeZone(pause)), zoneCut}
-	swarmThen(w, loseZone, loseZone, loseZone, loseFollower, loseLeader, stopAll)
+	swarmThen(w, loseZone, loseZone, loseZone, loseFollower, loseLeader, cutForGood, stopAll)
 }
 
 // loseZone requires the other zones to go on without one that holds no quorum.

@@ -29,6 +29,14 @@ type Voters []Member
 // Contains reports whether that very process votes.
 func (v Voters) Contains(m Member) bool { return slices.Contains(v, m) }
 
+// Sum tells one set of voters from another, since incarnations are random. It is 0 for none.
+func (v Voters) Sum() (sum uint64) {
+	for _, m := range v {
+		sum += uint64(m.Incarnation)
+	}
+	return sum
+}
+
 // Names reports whether some process of that node votes.
 func (v Voters) Names(node string) bool {
 	return slices.ContainsFunc(v, func(m Member) bool { return m.Name == node })
@@ -53,9 +61,11 @@ type Head struct {
 	Holder  Member        `json:"holder"`
 	Lease   time.Duration `json:"lease_ns"`
 	// Released says that the holder has stopped serving for good.
-	Released bool   `json:"released"`
-	Voters   Voters `json:"voters"`
-	Award    Award  `json:"award,omitzero"`
+	Released bool `json:"released"`
+	// Successor is the node that should bid first on a released head, or empty.
+	Successor string `json:"successor,omitempty"`
+	Voters    Voters `json:"voters"`
+	Award     Award  `json:"award,omitzero"`
 	// Skipped counts the epochs that awards have set aside, and that no head has had.
 	Skipped entry.Epoch `json:"skipped,omitempty"`
 	// HolderLock, unless it is 0, identifies the holder's lock on its data directory.

@@ -36,6 +36,10 @@ type Node struct {
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.
 	Against entry.Epoch `json:"against,omitempty"`
+	// Side is how many nodes the petitioner could lead, itself included, or 0 if it cannot lead.
+	Side int `json:"side,omitempty"`
+	// Closed is the Sum of the voters with whose help the petitioner has closed that epoch, or 0.
+	Closed uint64 `json:"closed,string,omitempty"`
 	// Seen is the newest head that the node knew of when it wrote this. It says
 	// which cluster the record belongs to.
 	Seen Mark `json:"seen"`

@@ -18,6 +18,7 @@ type announcement struct {
 	announced bool
 	checked   bool
 	checkAt   MonoTime // not before
+	open      int      // the checks that are under way
 	split     bool     // in some check one read was answered and the other was not
 	seenAt    MonoTime // when a check first found the head in place, or 0
 }
@@ -29,7 +30,14 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	if a.announced || l.told.Counter < counter || l.now < a.checkAt {
 		return a.announced
 	}
-	a.checkAt = l.now + l.BucketTimeout
+	// The head may be large for the link. More reads of it would then only crowd out one that is late, or the tail.
+	late := a.open > 0
+	if late && l.tailFillsLink() {
+		return false
+	}
+	mayHedge := !late && !l.mayLackTail()
+	a.checkAt = l.now + l.BucketTimeout<<min(a.open, 2)
+	a.open++
 	var (
 		inPlace    *head.Head
 		listed     bool
@@ -38,6 +46,7 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	)
 	answered := func() {
 		if answers++; answers == 2 {
+			a.open--
 			a.checked, a.checkAt = true, l.now+max(l.listPause(), l.Heartbeat)
 			a.split = a.split || gotRecords != (inPlace != nil)
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
@@ -56,13 +65,13 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 		gotRecords = err == nil
 		answered()
 		if inTurn && gotRecords {
-			l.fetchHead(l.insist, l.expectHead(false), gotHead)
+			l.fetchHead(l.insist, mayHedge, l.expectHead(false), gotHead)
 		} else if inTurn {
 			answered()
 		}
 	})
 	if !inTurn {
-		l.readCheckedHead(false, gotHead)
+		l.fetchHead(together, mayHedge, l.expectHead(false), gotHead)
 	}
 	return false
 }

@@ -12,18 +12,18 @@ import (
 // takeover is worth trying and who goes first. None of that bears on safety,
 // which is all in takeover.go.
 type leaderless struct {
-	since             MonoTime
-	gossipAt          MonoTime
-	agreedAt          MonoTime // since when enough nodes have lost the leader too, or 0
-	droppedAt         MonoTime // where one seal is enough, when a live leader would have dropped this node, or 0
-	stepDownRequested bool
-	warnAt            MonoTime
-	turn              entry.Epoch // that this node would take as an heir, or 0
-	yielded           int         // how often it has lost a turn to a rival,
-	yieldUntil        MonoTime    // and until when it stands back
-	attempt           *attempt
-	save              *logSave
-	trials            trials // for a leader whose epoch this node has sealed
+	since      MonoTime
+	gossipAt   MonoTime
+	agreedAt   MonoTime // since when enough nodes have lost the leader too, or 0
+	droppedAt  MonoTime // where half of the voters can seal, when a live leader would have dropped this node, or 0
+	warnAt     MonoTime
+	turn       entry.Epoch // that this node would take as an heir, or 0
+	yielded    int         // how often it has lost a turn to a rival,
+	yieldUntil MonoTime    // and until when it stands back
+	attempt    *attempt
+	save       *logSave
+	trials     trials // for a leader whose epoch this node has sealed
+	petition
 }
 
 func (m *Machine) lostLeader() bool {
@@ -60,7 +60,7 @@ func (m *Machine) seekLeader() {
 	v := m.vacancy
 	if m.now >= v.gossipAt {
 		v.gossipAt = m.now + m.Heartbeat
-		m.broadcast(m.leaderStatus())
+		m.broadcastStatus()
 	}
 	// The first read runs beside the first put, in case that is made from a stale head.
 	// An ordinary takeover needs no other, and a bucket that throttles must have reads left for it.
@@ -75,7 +75,7 @@ func (m *Machine) seekLeader() {
 	if !m.head.Spans(m.epoch) {
 		return
 	}
-	m.requestStepDown(v)
+	m.petitionLeader(v)
 	m.saveLogIfStuck(v)
 	m.planTurn(v)
 	if m.now >= v.warnAt {
@@ -90,6 +90,9 @@ func (m *Machine) seekLeader() {
 		v.agreedAt = m.now
 		fallthrough
 	default:
+		if m.leavesHeadToSuccessor() {
+			return
+		}
 		if due := max(v.agreedAt+m.candidateWait(), v.yieldUntil); v.attempt != nil || v.turn != 0 && m.now >= max(due, m.heirDue) || m.now >= due+m.heirsHeadStart() && m.maySeal() {
 			m.takeOver(v)
 		}
@@ -126,12 +129,18 @@ func (m *Machine) leaderLostAt() MonoTime {
 	return m.vacancy.since
 }
 
-func (m *Machine) leaderStatus() *LeaderStatus {
-	return &LeaderStatus{
-		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(),
+func (m *Machine) broadcastStatus() {
+	for _, p := range m.peers {
+		m.sendStatus(p)
+	}
+}
+
+func (m *Machine) sendStatus(p *peer) {
+	m.env.Send(p.name, &LeaderStatus{
+		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(), HearsYou: m.now < p.stanceUntil,
 		Resigned: m.head.Spans(m.epoch) && m.holder() == m.Self, Successor: m.successor,
 		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(), Sealed: m.sealed,
-	}
+	})
 }
 
 func (m *Machine) receiveLeaderStatus(p *peer, s *LeaderStatus) {
@@ -145,7 +154,7 @@ func (m *Machine) receiveLeaderStatus(p *peer, s *LeaderStatus) {
 		m.outUntil = 0 // the others will wait for this node
 	}
 	if s.Lost && m.source != nil && !m.lostLeader() {
-		m.env.Send(p.name, m.leaderStatus())
+		m.sendStatus(p)
 	}
 }
 
@@ -164,16 +173,20 @@ func (m *Machine) agreed(v *leaderless) bool {
 	if len(m.head.Voters) == 0 || m.led == m.epoch || m.hasStatus(holder, true) && holder.resigned == m.epoch {
 		return true
 	}
-	agree := m.votersLost()
-	if m.head.Seals() > 1 || agree == 0 {
-		return agree >= m.head.Seals()
+	seals := m.head.Seals()
+	if agree := m.votersLost(); agree < seals || 2*seals > max(len(m.head.Voters), 2) {
+		return agree >= seals
 	}
-	// One seal is enough, so this node may only be cut off. If it is, a live
-	// leader drops it from the voters in the time that it waits here.
+	// Half of the voters are enough, so they may only be cut off. If they are, a live
+	// leader drops them from the voters in the time that they wait here.
 	// The silence began before the vacancy, but a broken stream cuts a long timeout short.
 	// A head that moves shows that the leader lives, however many trips it needs for that.
 	v.droppedAt = max(v.since-min(m.LeaderTimeout, m.commonSilence), m.headSince) + m.timeToDropVoter()
-	return !m.anyHearsLeader(false) && (m.holderGone() || m.anyHearsLeader(true) || m.now >= v.droppedAt)
+	waited := m.holderGone() || m.now >= v.droppedAt
+	// That other nodes have lost the leader too is news only if the leader has heard this one. The two
+	// sides of a cut would else depose each other for ever, before either could drop the other.
+	lostTogether := m.anyHearsLeader(true) && m.heardIn == m.epoch
+	return (waited || lostTogether) && (seals > 1 || !m.anyHearsLeader(false))
 }
 
 // votersLost counts the voters' nodes that have lost the leader, as this one has.
@@ -187,7 +200,7 @@ func (m *Machine) votersLost() (count int) {
 }
 
 // timeToDropVoter returns how long a leader may take to leave a silent voter out of the head, or
-// else to put some other head, where one seal is enough: see voterTimeout and wantedVoters.
+// else to put some other head, where half of them can seal: see voterTimeout and wantedVoters.
 func (m *Machine) timeToDropVoter() MonoTime {
 	puts := m.BucketTimeout * 2 / 3 // of a chunk and then the head; with the defaults, 2 s
 	// A read of the records and of the head may come first. The last put of this node's record was the fastest of several copies.
@@ -241,16 +254,6 @@ func (m *Machine) candidateRank(name string, leaving bool) int {
 		return 1
 	}
 	return 0
-}
-
-// requestStepDown asks a holder that may be alive, but cannot hear, to give way. It leaves time for two
-// candidates first, since a winner would have to read the record of every node that had just petitioned.
-func (m *Machine) requestStepDown(v *leaderless) {
-	if !v.stepDownRequested && m.anyHearsLeader(true) && m.now >= v.since+m.commonSilence && m.head.Holder != m.Self && !m.head.Released {
-		v.stepDownRequested = true
-		m.record.Against = m.epoch
-		m.record.Serial++
-	}
 }
 
 // holderRenews reports whether the head has gone on changing since this node lost the leader.

@@ -111,6 +111,8 @@ type LeaderStatus struct {
 	Epoch  entry.Epoch
 	Lost   bool
 	LostAt MonoTime // on the sender's clock, for a Seal to repeat
+	// HearsYou says that the sender has lately had a status from the receiver.
+	HearsYou bool
 	// Resigned says that the sender holds the epoch and will not lead it.
 	// Successor is whom it would have go first.
 	Resigned  bool

@@ -179,9 +179,9 @@ func (m *Machine) chunkSpilled(c head.Chunk, size int64, err error) {
 const spillReadsMax = 32
 
 // sendSpilled answers a Fetch from the spill, one at a time for each peer. It sends as many chunks
-// as fit a message, since a peer that got less than a round trip's writes would never catch up.
+// as fit a window, which bounds a round trip's writes too. A peer that got less than those would never catch up.
 func (m *Machine) sendSpilled(p *peer, f *Fetch) {
-	run := m.spill.runAfter(f.After.Index, min(m.WindowBytes, m.BacklogBytes)/2)
+	run := m.spill.runAfter(f.After.Index, min(m.WindowBytes, m.BacklogBytes/2))
 	if len(run) == 0 || p.readingSpill {
 		return
 	}

@@ -98,6 +98,12 @@ func (l *leader) getsOnWithTail() bool {
 	return t.reading && !t.stuck && l.now < t.busyAt+tailSilence
 }
 
+// tailFillsLink reports whether bytes of the chunks have lately arrived. A read beside them is then slow, and not lost.
+func (l *leader) tailFillsLink() bool {
+	t := &l.win.tail
+	return t.busyAt != 0 && l.now < t.busyAt+2*l.BucketTimeout
+}
+
 // open makes the epoch's first entry, after the tail.
 func (l *leader) open() {
 	if entries := l.win.tail.entries; len(entries) > 0 {

@@ -1,0 +1,123 @@
+package protocol
+
+import "github.com/cairn-kv/cairn/internal/format/head"
+
+// A leader without a quorum puts the head back to back, and so would beat every bid of the nodes that
+// cannot reach it. They petition it through their records. It gives way only to a node that can take
+// over, and that would then lead more nodes. None of this bears on safety.
+
+// A petition is what a node without a leader has to tell one that may be alive, but cannot hear.
+type petition struct {
+	closed     head.Voters // of the last head whose epoch it has closed
+	petitionAt MonoTime    // not before
+}
+
+// petitionLeader leaves time for two candidates first, since a winner would have to read the record of every node that had just petitioned.
+func (m *Machine) petitionLeader(v *leaderless) {
+	if m.now < max(v.since+m.commonSilence, v.petitionAt) || m.head.Holder == m.Self || m.head.Released {
+		return
+	}
+	first := v.petitionAt == 0
+	if first && !m.anyHearsLeader(true) {
+		return
+	}
+	r, side, closed := &m.record, m.side(), v.closed.Sum()
+	if first || r.Against != m.epoch || r.Side != side || r.Closed != closed {
+		r.Against, r.Side, r.Closed = m.epoch, side, closed
+		r.Serial++
+		v.petitionAt = m.now + m.commonSilence
+	}
+}
+
+// side returns how many nodes without a leader this one could lead, itself included.
+func (m *Machine) side() int {
+	if !m.eligible() {
+		return 0
+	}
+	count := 1
+	for _, p := range m.peers {
+		if m.hasStatus(p, true) && p.stance.HearsYou {
+			count++
+		}
+	}
+	return count
+}
+
+// leavesHeadToSuccessor reports whether the head has just been released for another node. This one may
+// not hear that node, and if it won, the larger side would only petition again.
+func (m *Machine) leavesHeadToSuccessor() bool {
+	h := &m.head
+	if !h.Released || h.Successor == "" || h.Successor == m.Self.Name {
+		return false
+	}
+	p := m.find(h.Successor)
+	return (p == nil || !p.refused) && m.now < m.headSince+m.BucketTimeout
+}
+
+// readPetitions reads the nodes' records while most nodes are silent.
+func (l *leader) readPetitions() {
+	if heard, _ := l.countNodes(); 2*heard > len(l.peers) || l.now < l.since+l.ProgressTimeout {
+		l.silentSince = 0
+		return
+	}
+	if l.silentSince == 0 {
+		l.silentSince = l.now
+	}
+	// Listings cost money, and a node that is dead stays silent for ever.
+	l.readNodes(min((l.now-l.silentSince)/8, l.Lease))
+}
+
+// petitioner returns a node that could lead more nodes than this leader hears, if more than those ask it to go.
+// Nodes that cannot reach each other either would only pass the lead round.
+func (l *leader) petitioner() (best *peer) {
+	heard, against := l.countNodes()
+	if l.silentSince == 0 || against <= heard {
+		return nil
+	}
+	for _, p := range l.peers {
+		if !l.petitions(p) || p.record.Side <= heard || p.record.Side < l.head.Quorum {
+			continue
+		}
+		if l.canTakeOver(p) && len(l.head.Voters) > 0 {
+			return p
+		}
+		if best == nil || p.record.Side > best.record.Side {
+			best = p
+		}
+	}
+	return best
+}
+
+// canTakeOver reports whether a petitioner needs nothing more of this leader than to release the head, or leave it alone.
+func (l *leader) canTakeOver(p *peer) bool {
+	return !l.changeInDoubt() && (len(l.head.Voters) == 0 || p.record.Closed == l.head.Voters.Sum())
+}
+
+// countNodes returns how many nodes this leader hears, itself included, and how many others petition.
+func (l *leader) countNodes() (heard, against int) {
+	heard = 1
+	for _, p := range l.peers {
+		if l.live(p) {
+			heard++
+		} else if l.petitions(p) {
+			against++
+		}
+	}
+	return heard, against
+}
+
+func (l *leader) petitions(p *peer) bool {
+	r := &p.record
+	return !l.live(p) && r.Against == l.epoch && (r.Member != p.member || r.Serial > p.ack.RecordSerial)
+}
+
+// yieldsToMajority reports whether the nodes that this leader hears must not be made
+// the voters. With a learner they may be a quorum, and without their seals a majority
+// that is alive beyond them could never take over.
+//
+// So when most nodes fall silent the voters stand for as long as a petition may take.
+// If no petitioner can close the epoch by then, the leader empties the voters before it goes.
+func (l *leader) yieldsToMajority() bool {
+	justOutnumbered := l.silentSince != 0 && l.now < l.silentSince+l.BucketTimeout
+	return l.petitioner() != nil || justOutnumbered && len(l.head.Voters) > 2 && !l.quorumActiveIn(l.head.Voters)
+}
