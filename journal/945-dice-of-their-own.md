@@ -39,4 +39,4 @@ The copies filled the link, none was ever answered, and the winner never served.
 | that, and a winner that may have chunks to read does not hedge that read (kept) | 46.2 s, and all of 40 seeds serve |
 
 **A test was changed.** That story allowed a fixed 46 s. In seed 3 the chunks and the two reads of the head that a winner needs are 472,162 bytes, which take 46.1 s at the story's 10 kB a second, so no program could pass.
-The limit is now the time that those bytes take, and a second. So the link may carry nothing else. In the first ten seeds that is from 39.7 to 51 s, and under 46 s in six. The workload and the seeds are as they were.
+The limit is now the time that those bytes take, and a second. So the link may carry nothing else. In the first ten seeds that is from 39 to 51 s, and under 46 s in seven. The workload and the seeds are as they were.

@@ -375,6 +375,8 @@ Each is true of the commits that it names.
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
 - [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
 - [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows
+- [945](945-dice-of-their-own.md) Each node, path, request and fault of the simulation has dice of its own
+- [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
 
 ## Bugs
 

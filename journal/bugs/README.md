@@ -520,13 +520,13 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [untested-3](bug-untested-3-a-read-of-a-certificate-that-never-ends.md) A read of a certificate that never ends blocks all later reloads (open)
 - [untested-4](bug-untested-4-a-full-store-refuses-a-smaller-value.md) A store that is full by memory can refuse a smaller value (open)
 - [rejoin-1](bug-rejoin-1-a-halted-node-that-lagged-panicked.md) A halted node whose log lagged its head panicked
-- [tallow-1](bug-tallow-1-a-bucket-that-refuses-gets.md) A leader steps down while the bucket refuses gets, and nobody serves (open)
+- [tallow-1](bug-tallow-1-a-bucket-that-refuses-gets.md) A leader steps down while the bucket refuses gets, and nobody serves
 - [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader (open)
 - [tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md) While listings are refused, a short pause of the leader stops the cluster (open)
 - [rounds-1](bug-rounds-1-an-old-recover-and-a-new-saved-log.md) 13136ef0's `cairn recover` cannot read a log that a newer node saved
 - [rounds-2](bug-rounds-2-a-backup-reports-on-top-of-damage.md) `cairn backup` reports revisions that rest on a damaged object of its own (open)
 - [rounds-3](bug-rounds-3-a-restore-vouches-for-an-old-backup.md) a restore from a backup of 13136ef0 claims to have all that was reported (open)
-- [seeds-1, seeds-2](bug-seeds-1-two-seeds-that-fail.md) Two seeds of the simulation fail (open)
+- [seeds-1, seeds-2](bug-seeds-1-two-seeds-that-fail.md) Two seeds of the simulation fail
 - [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision
 - [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign`
 - [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met
