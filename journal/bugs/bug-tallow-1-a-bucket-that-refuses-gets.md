@@ -16,3 +16,5 @@ The guess at what sets it off is a put of the head that is answered with an erro
 
 **Fixed.** Once a put of its trial has landed, a follower also reads the records and the head, as a winner must. It tells the leader that it reaches the bucket only while those reads are answered.
 The test is no longer marked, and has a planted mistake.
+
+The first form asked that of every handover. Two stories then failed, in which a winner that cannot read the records never gave way, and so never found that the head was lost. A winner that serves nothing loses nothing by giving way, so only a leader that serves asks for the reads.

@@ -156,7 +156,7 @@ func init() {
 		mistake{name: "half of the voters depose a leader that never heard them", story: "TestTwoHalvesOfTheVoters", edits: []edit{
 			{leaderless, " && m.heardIn == m.epoch", ""}}},
 		mistake{name: "a leader gives way to a follower that cannot read the bucket", story: "TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswer", edits: []edit{
-			{"replication/protocol/follow.go", "s.ailing && s.reads", "s.ailing"}}},
+			{"replication/protocol/follow.go", " && (s.reads || !s.serving)", ""}}},
 		mistake{name: "heads go round a relay", story: "TestALearnerThatHearsOnlyItsRelay", edits: []edit{
 			{"replication/protocol/lead.go", "l.relayMissedHead(p)", ""}}},
 		mistake{name: "a late read of the head is repeated eightfold", story: "TestATakeoverEndsHoweverLongTheChunksTakeToRead/slow_link", edits: []edit{

@@ -15,7 +15,7 @@ import (
 func (m *Machine) reject(from head.Member, a *Append) {
 	r := &AppendReject{Epoch: m.epoch, Sealed: m.sealed >= m.epoch, Line: m.inLine()}
 	if v := m.vacancy; v != nil && a.Epoch == m.epoch {
-		m.tryBucket(&v.trials, a.Ailing)
+		m.tryBucket(&v.trials, a)
 		r.ReachesBucket = m.reachesBucket(&v.trials, a.Accepting)
 	}
 	m.env.Send(from.Name, r)
