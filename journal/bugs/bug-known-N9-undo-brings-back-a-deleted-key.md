@@ -15,3 +15,16 @@ That is open: `TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldV
 **Cost.** One more round trip for each batch of 64 keys.
 
 **Test.** `TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted` in `internal/tool/undo`.
+
+**Fixed** after v0.4.0, with that new kind of compare. Each batch says through which revision the watch has shown no deletion, and the leader refuses it if one of its keys has been deleted since.
+A key whose lease's id was granted again as it was put back also showed for a moment, and has a second such compare. The code that took keys away again is gone, and the test is no longer marked.
+
+| how the leader knows | verdict |
+|---|---|
+| The revision of the last deletion of any key | It never holds on a busy cluster. |
+| A tree of deleted keys, as the places in locks have | It adds an edit of a tree to every deletion on every node. |
+| One table that all states share | It is the cheapest, but states would no longer be immutable. |
+| **A list of the last 4,096 at most** | Chosen. A deletion adds 24 bytes and a hash, and other writes nothing. Only the last round trip is ever asked about. |
+
+No snapshot has the list, so nodes may differ in what they know. That is why these compares count only where the leader's verdict is logged: every node works nested compares out again.
+`TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted` now expects "left alone" where it expected "deleted again".

@@ -113,7 +113,7 @@ func (s *State) overfillsLease(quota Quota, changes []entry.KeyValue) bool {
 }
 
 // apply makes an entry's edits, and its growth, whose keys were added in order and which it uses up. A lease that is new is noted as made by grant.
-func (t *leaseTable) apply(edits []edit[Lease], grant grantHash, growth leaseGrowth) {
+func (t *leaseTable) apply(edits []edit[Lease], grant grantRecord, growth leaseGrowth) {
 	records := slices.Grow(make([]leaseRecord, 0, 1), max(len(edits), len(growth)))
 	queue := make([]edit[Lease], 0, 2)
 	put := func(r leaseRecord) {

@@ -10,7 +10,7 @@ import (
 // name a lease that is not alive, as during an import. The record's Lease then has only its ID.
 type leaseRecord struct {
 	Lease
-	grant grantHash
+	grant grantRecord
 	keys  leaseKeys
 	// size is that of the entry that would delete its keys. Those go at one revision and its expiry
 	// cannot be refused, so the put that would make that entry too large is refused instead.

@@ -74,6 +74,7 @@ func decodeMeta(meta []byte) (*State, error) {
 	s.position = entry.ReadPosition(&r)
 	s.stamp = entry.Stamp{Wall: readInt(&r), Clock: readInt(&r)}
 	s.epochBegan, s.vacancies.since = readInt(&r), s.Revision()
+	s.deleted.since = s.Revision()
 	var last dedupRecord
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		var id RequestID
@@ -98,7 +99,7 @@ func decodeMeta(meta []byte) (*State, error) {
 		return nil, err
 	}
 	s.applyEffects(&fx)
-	s.leases.apply(fx.leases, unknownGrant, nil)
+	s.leases.apply(fx.leases, grantRecord{by: s.position.Index}, nil)
 	return s, nil
 }
 

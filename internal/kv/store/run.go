@@ -247,6 +247,7 @@ func (s *State) ApplyRun(r *Run) *State {
 		}
 	}
 	growth := leaseGrowth{}
+	next.deleted = recentDeletions{since: next.Revision()}
 	next.editKeys(next.Revision(), r.edits(), nil, growth)
 	next.leases.apply(nil, unknownGrant, growth)
 	next.vacancies = vacancyTable{since: next.Revision()} // a run does not show the keys that came and went

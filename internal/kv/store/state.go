@@ -45,6 +45,7 @@ type State struct {
 	leases     leaseTable
 	requests   requestTable
 	vacancies  vacancyTable
+	deleted    recentDeletions
 	policy     *auth.Policy
 	tokens     tokenTable
 	source     Source
@@ -172,7 +173,7 @@ func (s *State) advance(e runEntry, growth leaseGrowth) {
 	}
 	s.applyEffects(&fx)
 	if len(fx.leases)+len(growth) > 0 {
-		s.leases.apply(fx.leases, grantOf(fx.id), growth)
+		s.leases.apply(fx.leases, grantOf(fx.id, e.Index), growth)
 	}
 }
 
@@ -188,6 +189,9 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		s.resident += residentBytes(current) - residentBytes(old)
 		s.memory += memoryBytes(current) - memoryBytes(old)
 		growth.add(old, current)
+		if old != nil && current == nil {
+			s.deleted.add(old.Key, revision)
+		}
 		if old != nil && current == nil && isPlace(old) {
 			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), revision}})
 		}

@@ -12,13 +12,18 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 // A transaction stays well within the default limits on a request, unless one value is larger.
 const (
-	batchKeys  = 64
+	batchKeys  = 60 // each may have two guards
 	batchBytes = 256 << 10
 )
+
+// overtakenMax bounds how often a batch is sent again because its guards have failed, with no key to blame.
+const overtakenMax = 20
 
 // refusal returns what is said of a key, if one may be to blame for err.
 func refusal(err error) string {
@@ -50,7 +55,7 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		// A batch ends before a key that has an obstacle.
 		if i := slices.IndexFunc(batch, func(c change) bool { return p.obstacle(c) != "" }); i == 0 {
 			a.leave(p.obstacle(batch[0]), batch[0])
-			left = left[1:]
+			left, a.overtaken = left[1:], 0
 			continue
 		} else if i > 0 {
 			batch = batch[:i]
@@ -63,6 +68,10 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		case why != "":
 			a.leave(why, batch[0])
 			err = nil
+		case err == nil && !response.Succeeded:
+			if err = a.lookAgain(ctx); err == nil {
+				continue
+			}
 		case err == nil:
 			err = a.settle(ctx, batch, response)
 		}
@@ -72,9 +81,6 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		left, keys = left[len(batch):], min(2*keys, batchKeys)
 	}
 	fmt.Fprintf(out, "Put back %d keys.\n", a.written)
-	if err := a.dropOutlived(ctx); err != nil {
-		return fmt.Errorf("some may have come back under a lease that was granted anew meanwhile: %w", err)
-	}
 	if skipped := len(p.changes) - a.written; skipped > 0 {
 		return fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
 	}
@@ -96,43 +102,54 @@ func (p *Plan) refresh(ctx context.Context) (int64, error) {
 // An applier counts and names what becomes of a plan's changes.
 type applier struct {
 	*Plan
-	out     io.Writer
-	written int
-	leased  []change // that have been made, each seen at the revision that made it
+	out       io.Writer
+	written   int
+	overtaken int // batches in a row
 }
 
 func (a *applier) leave(why string, c change) {
 	fmt.Fprintf(a.out, "%s, and left alone: %q\n", why, c.key)
 }
 
-// settle goes through the outcome of a batch. It deletes again a key that was made and deleted while the batch was on its way.
+// settle goes through the outcome of a batch whose guards held.
 func (a *applier) settle(ctx context.Context, batch []change, response *clientv3.TxnResponse) error {
-	revision := response.Header.Revision
-	if err := a.deleted.catchUp(ctx, revision); err != nil {
-		return err
-	}
 	for i, c := range batch {
-		switch {
-		case !response.Responses[i].GetResponseTxn().GetSucceeded():
+		if response.Responses[i].GetResponseTxn().GetSucceeded() {
+			a.written++
+		} else {
 			a.leave("changed meanwhile", c)
-		case a.deleted.before(c, revision):
-			if _, err := a.write(ctx, []change{{key: c.key, seen: revision}}); err != nil {
-				return fmt.Errorf("%q was put back though it had just been made and deleted, and is still there: %w", c.key, err)
-			}
-			fmt.Fprintf(a.out, "changed just as it was put back, and deleted again: %q\n", c.key)
-		default:
-			if a.written++; c.lease() != 0 {
-				c.seen = revision
-				a.leased = append(a.leased, c)
-			}
 		}
 	}
-	return nil
+	a.overtaken = 0
+	return a.deleted.catchUp(ctx, response.Header.Revision)
+}
+
+// lookAgain learns why a batch's guards failed, so that it can be sent again without the keys that are to blame.
+func (a *applier) lookAgain(ctx context.Context) error {
+	if a.overtaken++; a.overtaken > overtakenMax {
+		return errors.New("the cluster deletes keys too fast to show that these have not been made and deleted meanwhile")
+	}
+	_, err := a.refresh(ctx)
+	return err
+}
+
+// guards returns the conditions for a whole batch: that nothing has happened to it which the plan has yet to learn.
+func (p *Plan) guards(batch []change) (all []clientv3.Cmp) {
+	leases := map[int64]bool{0: true}
+	for _, c := range batch {
+		if c.missingAt != 0 {
+			all = append(all, clientv3.FromCompare(store.NotDeletedAfter(c.key, p.deleted.through)))
+		}
+		if !leases[c.lease()] {
+			all, leases[c.lease()] = append(all, clientv3.FromCompare(store.NotGrantedAfter(c.key, c.lease(), p.leasesRead))), true
+		}
+	}
+	return all
 }
 
 func nextBatch(changes []change) (n int) {
 	for size := 0; n < min(len(changes), batchKeys); n++ {
-		if size += 2 * len(changes[n].key); changes[n].past != nil {
+		if size += 4 * len(changes[n].key); changes[n].past != nil {
 			size += changes[n].past.Value.Len()
 		}
 		if n > 0 && size > batchBytes {
@@ -159,5 +176,5 @@ func (p *Plan) write(ctx context.Context, batch []change) (*clientv3.TxnResponse
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	return p.live.Txn(ctx).Then(guarded...).Commit()
+	return p.live.Txn(ctx).If(p.guards(batch)...).Then(guarded...).Commit()
 }

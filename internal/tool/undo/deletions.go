@@ -13,18 +13,19 @@ import (
 // progressInterval is how often a watch is asked how far it has come. One that is catching up does not answer.
 const progressInterval = 200 * time.Millisecond
 
-// deletions follows the keys that a plan creates. No compare can tell a key that
-// is still missing from one that has been made and deleted again, but a watch can.
+// deletions follows the keys that a plan creates. A watch tells a key that is still missing from one
+// that has been made and deleted again. A guard covers the time from what the watch has shown until the write.
 type deletions struct {
 	live    *clientv3.Client
 	events  clientv3.WatchChan // is nil if the plan creates nothing
 	stop    context.CancelFunc
 	missing map[string]int64 // the revision at which the plan saw each key to be missing
-	first   map[string]int64 // that of its first deletion since
+	again   map[string]bool  // it has been deleted since
+	through int64            // the revision up to which that is known
 }
 
 func watchDeletions(ctx context.Context, live *clientv3.Client, prefix string, changes []change) *deletions {
-	d := &deletions{live: live, missing: map[string]int64{}, first: map[string]int64{}}
+	d := &deletions{live: live, missing: map[string]int64{}, again: map[string]bool{}}
 	ctx, d.stop = context.WithCancel(ctx)
 	var from int64
 	for _, c := range changes {
@@ -46,14 +47,14 @@ func (d *deletions) catchUp(ctx context.Context, revision int64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	again := time.NewTicker(progressInterval)
-	defer again.Stop()
+	ask := time.NewTicker(progressInterval)
+	defer ask.Stop()
 	err := d.live.RequestProgress(ctx)
 	for err == nil {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
-		case <-again.C:
+		case <-ask.C:
 			err = d.live.RequestProgress(ctx)
 		case r, open := <-d.events:
 			if err = r.Err(); err == nil && !open {
@@ -61,20 +62,15 @@ func (d *deletions) catchUp(ctx context.Context, revision int64) error {
 			}
 			for _, e := range r.Events {
 				key := string(e.Kv.Key)
-				if since, followed := d.missing[key]; followed && e.Kv.ModRevision > since && d.first[key] == 0 {
-					d.first[key] = e.Kv.ModRevision
+				if since, followed := d.missing[key]; followed && e.Kv.ModRevision > since {
+					d.again[key] = true
 				}
 			}
 			if err == nil && r.IsProgressNotify() && r.Header.Revision >= revision {
+				d.through = r.Header.Revision
 				return nil
 			}
 		}
 	}
 	return fmt.Errorf("watch for keys that are made and deleted meanwhile: %w", err)
-}
-
-// before reports whether the key is known to have been made and deleted before a revision.
-func (d *deletions) before(c change, revision int64) bool {
-	at := d.first[string(c.key)]
-	return at != 0 && at < revision
 }

@@ -96,25 +96,3 @@ func (p *Plan) followLeases(ctx context.Context) error {
 	}
 	return nil
 }
-
-// dropOutlived deletes a key whose lease has ended during the undo. It is still there only if it came back after the id had been granted again.
-func (a *applier) dropOutlived(ctx context.Context) error {
-	if len(a.leased) == 0 {
-		return nil
-	}
-	if err := a.followLeases(ctx); err != nil {
-		return err
-	}
-	for _, c := range a.leased {
-		switch a.leases[c.lease()] {
-		case leaseUnknown:
-			return errors.New("the bucket does not show the whole history up to the present")
-		case leaseEnded:
-			if _, err := a.write(ctx, []change{{key: c.key, seen: c.seen}}); err != nil {
-				return err
-			}
-			fmt.Fprintf(a.out, "gone again, since its lease has ended: %q\n", c.key)
-		}
-	}
-	return nil
-}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -226,7 +225,7 @@ func (p *Plan) pastValue(ctx context.Context, c change) ([]byte, error) {
 // obstacle says why a change is not to be sent, if that is known.
 func (p *Plan) obstacle(c change) string {
 	switch {
-	case p.deleted.before(c, math.MaxInt64):
+	case p.deleted.again[string(c.key)]:
 		return "changed meanwhile"
 	case p.leases[c.lease()] == leaseEnded:
 		return "without its lease"

@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/embed"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/undo"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func must[T any](v T, err error) T {
@@ -79,7 +78,13 @@ func TestAKeyComesBackOnlyWithTheVeryLeaseThatItHad(t *testing.T) {
 			t.Errorf("it ended with %v: %s", err, &said)
 		}
 		must(0, plan.Close())
-		kvs := must(c.Get(ctx, "/", clientv3.WithPrefix())).Kvs
+		now := must(c.Get(ctx, "/", clientv3.WithPrefix()))
+		for revision := now.Header.Revision; revision > good; revision-- {
+			if must(c.Get(ctx, "/as it is written", clientv3.WithRev(revision))).Count > 0 {
+				t.Errorf("it showed under another grant at revision %d", revision)
+			}
+		}
+		kvs := now.Kvs
 		if isBackup && len(kvs) != 0 || !isBackup && (len(kvs) != 1 || string(kvs[0].Key) != "/lasts") {
 			t.Errorf("from a backup: %t, it put back %v", isBackup, kvs)
 		}
@@ -103,7 +108,7 @@ func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
 	defer plan.Close()
 	flicker("/before")
 	var said strings.Builder
-	if err := plan.Apply(ctx, &said); err == nil || !strings.Contains(said.String(), `left alone: "/before"`) || !strings.Contains(said.String(), `deleted again: "/during"`) {
+	if err := plan.Apply(ctx, &said); err == nil || !strings.Contains(said.String(), `left alone: "/before"`) || !strings.Contains(said.String(), `left alone: "/during"`) {
 		t.Errorf("it ended with %v: %s", err, &said)
 	}
 	if kvs := must(other.Get(ctx, "/", clientv3.WithPrefix())).Kvs; len(kvs) != 2 || string(kvs[0].Key) != "/a" || string(kvs[1].Key) != "/z" {
@@ -112,7 +117,6 @@ func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
 }
 
 func TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldValue(t *testing.T) {
-	known.Bug(t, "N9", "the old value showed")
 	ctx := t.Context()
 	other, address, source := start(t)
 	good := must(other.Put(ctx, "/key", "old")).Header.Revision
