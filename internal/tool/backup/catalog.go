@@ -3,12 +3,12 @@ package backup
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // A base is a state from which chunks can be replayed: a whole snapshot or, if its Index is 0, the empty state.
@@ -46,7 +46,7 @@ func (c *catalog) highest() entry.Index {
 }
 
 func (c *catalog) findChunk(name string) (int, bool) {
-	return slices.BinarySearchFunc(c.chunks, name, func(l archive.Listed, name string) int { return strings.Compare(l.Name, name) })
+	return slices.BinarySearchFunc(c.chunks, name, func(l archive.Listed, name string) int { return objname.CompareChunks(l.Name, name) })
 }
 
 func (c *catalog) addChunk(l archive.Listed) {
