@@ -183,8 +183,10 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 		return failure
 	}
 	err := l.backOff(ctx, failure)
-	if err == nil && errors.Is(failure, errBehind) && l.pause <= catchUpPauseMax {
+	if behind := errors.Is(failure, errBehind); err == nil && behind && l.pause <= catchUpPauseMax {
 		l.stay()
+	} else if n := l.last.picked.Load(); n != nil {
+		n.traffic.lagged.Store(behind)
 	}
 	return err
 }

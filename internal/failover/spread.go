@@ -25,6 +25,8 @@ const (
 	spillFor = 5 * time.Minute
 	// With fewer learners than this the voters are homes too.
 	sparingLearnersMin = 6
+	// An Affinity goes back to a node that was behind after its own delay. That doubles each time, at most absenceDoublingsMax times.
+	absenceDoublingsMax = 6
 	// followPause is the least time between a stream's attempts to follow its Affinity.
 	followPause = 10 * time.Second
 	// Each try is at a node that is chosen by chance. After roomTriesMax the caller resumes the stream, so that the watches that fit go on.
@@ -53,6 +55,14 @@ type placement struct {
 	node  *node
 	at    time.Time     // the homes of that time have had their chance
 	delay time.Duration // before a later one has
+	absence
+}
+
+// An absence is from a node that an Affinity has left only because it was behind. Without a way back, each such moment would cost that node its readers for good.
+type absence struct {
+	from  *node // or nil
+	until time.Time
+	times int // that the Affinity has left a node so
 }
 
 // findHomes returns the homes among the nodes that take calls. A moment without a leader makes none of them new.
@@ -128,7 +138,24 @@ func (k *picker) place(old *placement, avoid *node, now func() time.Time) *place
 	if old == nil {
 		turn = k.pool.turn.Add(1)
 	}
-	return &placement{k.choose(turn, avoid), now(), settledAfter + rand.N(2*settledAfter)}
+	next := &placement{node: k.choose(turn, avoid), at: now(), delay: settledAfter + rand.N(2*settledAfter)}
+	if old != nil {
+		next.absence = old.absence
+	}
+	if old != nil && old.from == nil && old.node == avoid && avoid.traffic.lagged.Load() {
+		next.absence = absence{avoid, next.at.Add(next.delay << min(old.times, absenceDoublingsMax)), old.times + 1}
+	}
+	return next
+}
+
+// endAbsence returns what is to replace a placement whose absence is over. A node that has been lost meanwhile gets its share as any new home does.
+func (k *picker) endAbsence(old *placement) *placement {
+	next := *old
+	if slices.ContainsFunc(k.homes, func(h home) bool { return h.node == old.from && !h.since.After(old.at) }) {
+		next.node = old.from
+	}
+	next.from = nil
+	return &next
 }
 
 // choose returns the one of the best nodes whose turn it is.
@@ -147,6 +174,9 @@ func (k *picker) choose(turn uint32, avoid *node) *node {
 
 // review is place for an Affinity that could stay.
 func (k *picker) review(old *placement, now func() time.Time) *placement {
+	if old.from != nil && now().After(old.until) {
+		return k.endAbsence(old)
+	}
 	var known time.Time // it has no cause to move to the homes of that time
 	if i := slices.IndexFunc(k.homes, func(h home) bool { return h.node == old.node }); i >= 0 {
 		known = slices.MaxFunc([]time.Time{old.at, k.homes[i].since}, time.Time.Compare)
@@ -158,7 +188,7 @@ func (k *picker) review(old *placement, now func() time.Time) *placement {
 	if old.at.After(settled) || !slices.ContainsFunc(k.homes, func(h home) bool { return h.since.After(known) && !h.since.After(settled) }) {
 		return old
 	}
-	next := &placement{old.node, settled, old.delay}
+	next := &placement{old.node, settled, old.delay, old.absence}
 	choices := slices.DeleteFunc(slices.Clone(k.homes), func(h home) bool { return h.since.After(settled) })
 	if h := choices[rand.N(len(choices))]; h.since.After(known) {
 		next.node = h.node

@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A crowd is many affinities of one pool, on a clock of its own.
@@ -94,7 +93,6 @@ func TestOnlyTheShareOfANodeThatIsAddedOrComesBackMoves(t *testing.T) {
 }
 
 func TestANewNodeKeepsItsShareOfReadersThoughItWasOnceBehind(t *testing.T) {
-	known.Bug(t, "doors-7", "where its share is")
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd(t, "", "", "", "")
 		c.add("")
@@ -107,6 +105,23 @@ func TestANewNodeKeepsItsShareOfReadersThoughItWasOnceBehind(t *testing.T) {
 		c.run(2 * time.Minute)
 		if left := slices.DeleteFunc(c.placements[:], func(p *placement) bool { return p.node != added }); len(left) < 550 {
 			t.Errorf("long after it has caught up, the node has %d clients, where its share is 750", len(left))
+		}
+	})
+}
+
+func TestReadersTryANodeThatStaysBehindEverLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t, "", "", "", "")
+		behind, visits := c.pool.nodes[0], 0
+		i := slices.IndexFunc(c.placements[:], func(p *placement) bool { return p.node == behind })
+		for k, end := c.picker(), c.now.Add(time.Hour); c.now.Before(end); c.now = c.now.Add(time.Second) {
+			if c.placements[i] = k.place(c.placements[i], nil, func() time.Time { return c.now }); c.placements[i].node == behind {
+				visits++
+				c.readWhileBehind(i, behind, time.Hour)
+			}
+		}
+		if visits < 8 || visits > 20 {
+			t.Errorf("it was there %d times in an hour", visits)
 		}
 	})
 }

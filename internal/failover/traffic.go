@@ -15,6 +15,8 @@ type traffic struct {
 	answered, pushed atomic.Bool
 	// strained says that the node seems to have more than it can bear. The pool clears it when it looks.
 	strained atomic.Bool
+	// lagged says that the last call to give up on the node did so only because it was behind.
+	lagged atomic.Bool
 	// renewers is the set of attempts that are streams of renewals.
 	renewers sync.Map
 }

@@ -15,3 +15,6 @@
 **Still open.** One cause that is left: a client that has left the node does not try it again, however soon it catches up. `TestANewNodeKeepsItsShareOfReadersThoughItWasOnceBehind` in internal/failover is marked as expected to fail.
 After one lag of 300 ms the node has none of its readers, and after one of 50 ms it has all. That this is what those four runs met is not proved.
 A fifth gave it 7 of 40. With 200 real clients that each watched only its own key, and began to read once the node served, it got its full share.
+
+**Fixed** after v0.4.0, as far as that cause goes. A client that has left a node only because it was behind goes back after 5 to 15 s, and after twice as long each further time, up to 16 minutes.
+A node that stays behind thus costs each of its readers one slow read now and then. The marked test passes. The runs with real clients have not been repeated.
