@@ -17,3 +17,7 @@ To mark first copies as repeats has the same hole, by reading.
 
 **Tests.** In internal/server/proxy, `TestAWriteThatABalancerTakesToAnotherMemberIsToldThatItsTokenHasEnded` failed before. `TestAWriteWhoseTokenEndsOnceItHasStrayedIsNotToldToSignInAgain` guards against last-3.
 `TestAProxysFirstWriteToStrayIsToldThatItsTokenHasEnded` in internal/server/proxy shows what is left, and is marked as expected to fail.
+
+**Tried after v0.4.0, and lost:** [to know a balancer before the first write](bug-calls-1-knowing-a-balancer-at-once.patch), by an HTTP/2 setting that only a node sends. The marked test then passes.
+But a proxy cannot tell a balancer that spreads calls from one that keeps to its node, as a mesh's sidecar does, until a call has strayed. Behind the second kind, 100 writes took 201 calls, where they had taken at most 110.
+That is a round trip on every write, to spare one write in a proxy's life an answer that is true.
