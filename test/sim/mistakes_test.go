@@ -106,7 +106,7 @@ var mistakes = []mistake{
 	{name: "an expiry leaves its keys", seed: 17, edits: []edit{
 		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
-		{"kv/store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
+		{"kv/store/lease.go", "size); moves {", "size); moves && (kv != old || current == nil) {"}}},
 	{name: "a key is attached to a lease that is gone", seed: 20, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
 	{name: "a repeat that deletes nothing is not fenced", seed: 2935, edits: []edit{
