@@ -21,7 +21,7 @@ const (
 	// stagedEntryBytes is about what the state after an expiry keeps alive until the next entry commits.
 	stagedEntryBytes = 8 << 10
 	// inFlightMin is how many entries may wait to commit however small the node.
-	inFlightMin = 1 << 10
+	inFlightMin = 64
 	// queueDelayMax is how long those entries may queue at slow followers. Clients' writes commit behind them.
 	queueDelayMax = 10 * time.Millisecond
 )

@@ -24,8 +24,6 @@ const (
 	renewalPauseMin, renewalPauseMax = time.Millisecond, 100 * time.Millisecond
 	// After commitWaitMax it is answered with what its lease has left: answers go in order, and shorter leases may be waiting.
 	commitWaitMax = 2 * time.Second
-	// With less than secondsLeftMin its holder is better off waiting.
-	secondsLeftMin = 3
 )
 
 // A leaseHolder is a caller whose renewals are answered in order.
@@ -69,7 +67,7 @@ func (h *leaseHolder) finish(ctx context.Context, round renewalRound) error {
 			ttl, whole := batch.trueTTL(r)
 			settlesForLess := staysSlow && ttl > 0
 			if r.Pending {
-				settlesForLess = ttl >= secondsLeftMin && (waited >= commitWaitMax || time.Since(h.shortenedAt) < commitWaitMax)
+				settlesForLess = ttl > 0 && (waited >= commitWaitMax || time.Since(h.shortenedAt) < commitWaitMax)
 			}
 			if !whole && !settlesForLess {
 				break
@@ -96,8 +94,8 @@ func (h *leaseHolder) finish(ctx context.Context, round renewalRound) error {
 // trueTTL returns the seconds that one of b's results lets this node promise now, and whether no later try could do better.
 func (b *renewalBatch) trueTTL(r store.LeaseResult) (ttl int64, whole bool) {
 	if r.Pending {
-		left := store.Lease{TTL: r.TTL, Expiry: r.Expiry}.SecondsLeft(b.result.Clock)
-		return left - secondsLate(b.sent, 0), false
+		arrives := b.result.Clock + (time.Since(b.sent) + clientDelay).Milliseconds() + 1
+		return store.Lease{TTL: r.TTL, Expiry: r.Expiry}.SecondsLeft(arrives), false
 	}
 	if r.TTL == 0 {
 		return 0, true
