@@ -377,6 +377,8 @@ Each is true of the commits that it names.
 - [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows
 - [945](945-dice-of-their-own.md) Each node, path, request and fault of the simulation has dice of its own
 - [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
+- [940](940-old-states-keep-only-keys.md) Old states keep only keys, and a role's change is logged as that change
+- [941](941-expiry-keeps-up.md) Expiry keeps up with grants
 
 ## Bugs
 

@@ -26,3 +26,11 @@ To ask for two puts in a row lost none, but an idle leader took too long to make
 
 **Tests.** The stories `TestAHeldKeyLeaseOutlasts...` in test/sim/leaseclock_test.go, with a planted mistake. Those of votes-2 and votes-3 failed with the second attempt.
 `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket` shows quorum-5, and is marked.
+
+**quorum-5 is fixed.** The earlier attempts asked whether the followers could have taken over, which the leader cannot know. The followers do know something: whether they were paused.
+Each Ack now says for how long. The leader notes the time without a quorum in which it saw the head, and adds it to the clock only if every voter that came back had been silent because it was paused.
+Voters that were cut off, as in last-1, votes-2 and votes-3, add nothing, and neither does a stall while the bucket is out.
+
+The clock does jump. Renewals count from as far as it may yet jump, so none is shortened, and the jump waits 250 ms for the renewals that sat at the paused nodes.
+A holder whose node is paused now loses time as it does when only that node is paused. Three more stories and three planted mistakes are in test/sim/leaseclock_test.go.
+The mistake "key leases age at a leader that is cut off" follows the code, and is still caught.

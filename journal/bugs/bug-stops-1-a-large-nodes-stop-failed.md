@@ -16,3 +16,6 @@ A bucket that fell silent during that download held the node up: see [stops-2](b
 **Still open: no key lease expires while a stopping leader checks the bucket.** `TestAnAbandonedKeyLeaseEndsWhileAStoppingLeaderChecksTheBucket` in test/faults is marked, and takes `-known`. Three fixes were weighed, and none was built.
 To run the clock once a peer says that it stays would bring back [ledger-3](bug-ledger-3-leases-aged-during-a-clean-stop.md) if that peer stopped next. So could a check before the port closes, since a balancer sends nothing to a pod that stops.
 To hand over before the check is left to try. It changes the order of every such stop, and moves the repair to a node that may lack the value.
+
+**Fixed, without a change to the order of a stop.** A stopping leader asks up to four other nodes every 100 ms whether they still serve, and each yes lets the clock run until half a second after the question.
+If they stop too, leases age by that half second at most, which is what a cut costs as well. The test above is unmarked, and `TestAKeyLeaseDoesNotAgeOnceTheFollowersHaveStoppedAfterTheLeader` has the order that would bring back ledger-3.

@@ -21,3 +21,11 @@ The simulation's stories took any long enough promise for a confirmation, and so
 **Test.** `TestALongLeaseEndsNoShortOneOfItsStreamWhileNothingCommits` in internal/server/etcdapi failed before. The model in test/model has the pending answer's promise, and the simulation a planted mistake.
 
 **Still open.** `TestALeaseThatIsRenewedLateEndsNoOtherOfItsStreamWhileNothingCommits`, beside that one, is marked. Such a lease has no true answer until something commits, and the answers must keep their order. No further fix was tried.
+
+**Narrowed.** The time left was rounded down twice, which is why an answer of under 3 s cost its holder more than it gained. It is now rounded once, and any whole second is told.
+The test above passes and is unmarked. `TestALeaseThatIsRenewedLateIsKeptThoughItsCommitIsSlow` shows that etcd's client keeps a lease on such answers.
+
+**What is left has no true answer.** Take a lease with under a second left, whose renewal is logged and uncommitted. If that entry is lost, the successor ends the lease within the second, so any TTL of 1 or more is false.
+If it survives, the lease lives, so 0 is false. The same holds, the other way round, for an uncommitted expiry. Only a commit tells the two apart, and answers keep their order.
+A successor that ended no lease in its first second would make a TTL of 1 true, but then leaders that each last under a second would end none, and the expiring lease would still wait.
+`TestALeaseThatIsRenewedInItsLastSecondEndsNoOtherOfItsStreamWhileNothingCommits` is marked.
