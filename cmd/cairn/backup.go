@@ -26,6 +26,8 @@ func backupCommand() *cobra.Command {
 		Short: "Keep a second copy of a cluster in another bucket",
 		Long: "Keep a second copy of a cluster in another bucket, region or cloud.\n\n" +
 			"It only reads the source, checks all that it copies, and never overwrites an object.\n" +
+			"It reports a revision only once it has read back all that a restore of it needs,\n" +
+			"and copies a damaged object again while the source has it.\n" +
 			"It may be killed at any time. Run again, it copies only what is new.\n" +
 			"No node serves a backup: `cairn restore` makes a cluster from it.",
 		Args: cobra.NoArgs,
@@ -42,10 +44,15 @@ func backupCommand() *cobra.Command {
 	// This lets a job run less often than the source drops its history. It is off because --keep then promises moments that
 	// are not there. Give it if the moments near each run are enough. See journal/bugs/bug-a-daily-backup-has-gaps.md.
 	allowGaps := cmd.Flags().Bool("allow-gaps", false, "let a single run succeed though the source has dropped revisions since the last, which can then never be restored")
+	var checkRate int64
+	sizeFlag(cmd.Flags(), &checkRate, "check-rate", backup.DefaultCheckRate, "with --follow, how much of the backup is read again each second, to find damage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		if *retention < 0 {
 			return errors.New("--keep must not be negative")
+		}
+		if checkRate <= 0 {
+			return errors.New("--check-rate must be positive")
 		}
 		from, err := source.open(cmd)
 		if err != nil {
@@ -59,6 +66,7 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		copier.CheckRate = checkRate
 		if *listen != "" {
 			listener, err := net.Listen("tcp", *listen)
 			if err != nil {
@@ -69,7 +77,7 @@ func backupCommand() *cobra.Command {
 			go func() { _ = server.Serve(listener) }() // until Close
 		}
 		if *follow {
-			options.Logger.Info("following the source", "revision", copier.Revision())
+			options.Logger.Info("following the source; no revision is reported until the backup has been read back")
 			copier.Follow(ctx, *retention)
 			return nil
 		}
@@ -80,10 +88,22 @@ func backupCommand() *cobra.Command {
 		if err := copier.Expire(ctx, *retention); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. If the destination forbids deleting, give --keep 0.\n", err)
 		}
+		printFindings(cmd, copier.Findings())
 		if gap := copier.NewGap(); gap != nil && !*allowGaps {
 			return fmt.Errorf("%w. Use --follow, run more often than the source's --retention and --restore-period drop history, or give --allow-gaps", gap)
 		}
 		return nil
 	}
 	return cmd
+}
+
+func printFindings(cmd *cobra.Command, f backup.Findings) {
+	out := cmd.ErrOrStderr()
+	fmt.Fprintf(out, "All that a restore of that revision needs has been read back, and is sound. This run has read %d bytes of the backup.\n", f.ReadBytes)
+	if f.Unread > 0 {
+		fmt.Fprintf(out, "It has not read %d chunks and snapshots that only earlier moments need: `cairn verify` reads them all.\n", f.Unread)
+	}
+	for _, damage := range f.Damage {
+		fmt.Fprintf(out, "Warning: %v. It could not be copied again, so some earlier moments may be lost: run `cairn verify`.\n", damage)
+	}
 }

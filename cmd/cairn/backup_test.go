@@ -4,12 +4,9 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestARestoreDoesNotVouchForABackupThatNotedNoReports(t *testing.T) {
-	known.Bug(t, "rounds-3", `the backup reported revision \d+, and the restore has \d+`)
 	e := &estate{T: t, dir: t.TempDir(), keys: map[string]string{}, states: map[int64]map[string]string{}}
 	e.succeed("home", "init")
 	e.live("home", "a")
@@ -27,7 +24,7 @@ func TestARestoreDoesNotVouchForABackupThatNotedNoReports(t *testing.T) {
 	root.SetOut(&said)
 	root.SetErr(&said)
 	e.must(root.ExecuteContext(t.Context()))
-	if got := lastNumber("as of revision", said.String()); got < e.last && strings.Contains(said.String(), "has all that the backup has ever reported") {
+	if got := lastNumber("as of revision", said.String()); got >= e.last || strings.Contains(said.String(), "has every revision") || !strings.Contains(said.String(), "no telling") {
 		t.Errorf("the backup reported revision %d, and the restore has %d, but said: %s", e.last, got, &said)
 	}
 }

@@ -1,4 +1,4 @@
-# rounds-3: a restore from a backup of 13136ef0 claims to have all that was reported (open)
+# rounds-3: a restore from a backup of 13136ef0 claims to have all that was reported
 
 **Found by** a tester of backup, recovery and upgrades, with real processes.
 
@@ -9,3 +9,5 @@
 **Attempts.** None was made. For a backup with no note under `source/`, the command should say that it cannot tell. That would leave out one that lost its end before a newer copier took it over.
 
 **Test.** `TestARestoreDoesNotVouchForABackupThatNotedNoReports` in cmd/cairn, marked as expected to fail.
+
+**Fixed since.** With no note under `source/`, the command warns that it cannot tell. Otherwise it claims only the revisions that the backup has a record of reporting, which is true of one that a newer copier took over too. The test is no longer marked, and also expects the warning.

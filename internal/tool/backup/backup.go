@@ -1,7 +1,7 @@
 // Package backup keeps a second copy of a cluster's history in another bucket, and reads it back.
 // docs/reference/formats/backup.md describes the objects.
 //
-// A backup is the source's own chunks and snapshots, each checked on its way. No object is ever replaced, and how far
+// A backup is the source's own chunks and snapshots, each checked on its way. No object is ever overwritten, and how far
 // the copy reaches follows from a listing. So there is no moment at which a kill leaves it inconsistent. What has been
 // reported is noted first, so that a listing which falls short of it shows a loss.
 // Only what a head has named is copied, and only while that head's history passes through all that is there.
@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +40,7 @@ const (
 // A Backup is a bucket that holds one.
 type Backup struct {
 	head.Backup
-	bucket bucket.Bucket
+	bucket *replacements
 	opts   archive.Options
 	data   *archive.Archive // the source's objects, without a head
 }
@@ -50,7 +49,8 @@ func newBackup(b bucket.Bucket, o archive.Options) *Backup {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Backup{bucket: b, opts: o, data: archive.New(view{backup: b}, o)}
+	r := &replacements{Bucket: b, last: map[string]replacement{}}
+	return &Backup{bucket: r, opts: o, data: archive.New(view{backup: r}, o)}
 }
 
 // Open returns the backup in b. Its archives get those options.
@@ -90,7 +90,11 @@ func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.He
 
 func (b *Backup) putMarkers(ctx context.Context, marker head.Backup) error {
 	for _, name := range []string{spareMarkerName, markerName} {
-		if err := b.put(ctx, name, head.EncodeForBackup(marker)); err != nil {
+		if err := b.putNew(ctx, name, head.EncodeForBackup(marker)); errors.Is(err, errTaken) {
+			if err := b.checkMarker(ctx, name); err != nil { // another copier may have put it, with other settings
+				return err
+			}
+		} else if err != nil {
 			return err
 		}
 	}
@@ -113,47 +117,53 @@ func (b *Backup) list(ctx context.Context, prefix string) (objects []bucket.Obje
 	return objects, err
 }
 
-// errSpoiled says that an object in the backup stands where a sound one should go.
-var errSpoiled = errors.New("is damaged, and a backup overwrites nothing: delete that object, or begin another backup in a new prefix")
+// checkMarker fails if that copy of the marker is missing or damaged.
+func (b *Backup) checkMarker(ctx context.Context, name string) error {
+	data, err := b.get(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := head.DecodeFromBackup[head.Backup](data); err != nil {
+		return fmt.Errorf("the backup's %s %w", name, errSpoiled)
+	}
+	return nil
+}
 
-// put stores an object unless a sound one is there. A store that forbids overwriting may say so by denying access.
+var (
+	// errSpoiled says that an object in the backup stands where a sound one should go.
+	errSpoiled = errors.New("is damaged, and a backup overwrites nothing: delete that object, or begin another backup in a new prefix")
+	errTaken   = errors.New("an object of that name has other bytes")
+)
+
+// put stores an object. If one with other bytes is in the way, it stores a replacement.
 func (b *Backup) put(ctx context.Context, name string, data []byte) error {
-	var (
-		found  []byte
-		exists bool
-	)
+	if err := b.putNew(ctx, storedName(name, b.bucket.serial(name)), data); !errors.Is(err, errTaken) {
+		return err
+	}
+	return b.bucket.replace(name, len(data), func(stored string) error { return b.putNew(ctx, stored, data) })
+}
+
+// putNew returns errTaken unless the name is free, or has those bytes. A store that forbids overwriting may say so by denying access.
+func (b *Backup) putNew(ctx context.Context, stored string, data []byte) error {
+	var taken bool
 	err := b.data.Retry(ctx, func() error {
-		_, err := b.bucket.Put(ctx, name, data, bucket.Condition{Absent: true})
+		_, err := b.bucket.Bucket.Put(ctx, stored, data, bucket.Condition{Absent: true})
 		if errors.Is(err, bucket.ErrConditionFailed) || errors.Is(err, bucket.ErrDenied) {
-			var failed error
-			if found, failed = b.get(ctx, name); failed == nil {
-				exists, err = true, nil
+			if found, _, failed := b.bucket.Bucket.Get(ctx, stored); failed == nil {
+				taken, err = !bytes.Equal(found, data), nil
+			} else if !errors.Is(failed, bucket.ErrNotFound) {
+				err = failed
 			}
 		}
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("put %s in the backup: %w", name, err)
+		return fmt.Errorf("put %s in the backup: %w", stored, err)
 	}
-	if !exists || bytes.Equal(found, data) {
-		return nil
+	if taken {
+		return errTaken
 	}
-	return b.check(name, found, int64(len(data)))
-}
-
-// check judges an object that was there already. A change of key gives the source's other bytes, but the same size.
-func (b *Backup) check(name string, found []byte, size int64) (err error) {
-	if object, isData := strings.CutPrefix(name, dataPrefix); !isData {
-		_, err = head.DecodeFromBackup[head.Snapshot](found) // or the marker, whose envelope is the same
-	} else if int64(len(found)) != size {
-		err = codec.ErrCorrupt
-	} else {
-		err = b.data.CheckCopy(object, found)
-	}
-	if errors.Is(err, codec.ErrCorrupt) {
-		return fmt.Errorf("the backup's %s %w", name, errSpoiled)
-	}
-	return err
+	return nil
 }
 
 func (b *Backup) delete(ctx context.Context, names []string) error {
@@ -184,6 +194,9 @@ func finishedName(s head.Snapshot) string {
 // survey lists the backup. A copier may be at work, so it reads what was claimed before what is there, and what has expired after.
 func (b *Backup) survey(ctx context.Context) (c catalog, err error) {
 	if c.claims, err = b.claims(ctx); err != nil {
+		return c, err
+	}
+	if err := b.data.Retry(ctx, func() error { return b.bucket.load(ctx) }); err != nil {
 		return c, err
 	}
 	finished, err := b.list(ctx, finishedPrefix)

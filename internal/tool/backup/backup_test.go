@@ -440,7 +440,11 @@ func TestTheLagCountsFromWhenItLastHadEverything(t *testing.T) {
 	}
 	w.write(2)
 	w.flip(w.source, objname.Chunk(w.head.Chunks[2]))
-	if err := c.Once(t.Context()); err == nil || c.lagSeconds() != 120 || must(w.newCopier(w.target)).lagSeconds() != 120 {
+	if err := c.Once(t.Context()); err == nil || c.lagSeconds() != 120 {
 		t.Errorf("a backup that is stuck lags by %v: %v", c.lagSeconds(), err)
+	}
+	c = must(w.newCopier(w.target))
+	if unread := c.lagSeconds(); !math.IsInf(unread, 1) || c.checkFooting(t.Context()) != nil || c.lagSeconds() != 120 {
+		t.Errorf("for a new process it lags by %v, and by %v once that has read it", unread, c.lagSeconds())
 	}
 }

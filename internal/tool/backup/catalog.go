@@ -24,7 +24,7 @@ type catalog struct {
 	bases   []base
 	chunks  []archive.Listed
 	claims  []claim
-	spoiled []archive.Listed // the descriptions of snapshots that cannot be read
+	spoiled []archive.Listed // the descriptions of snapshots that cannot be read or, for a copier, that have lost an object
 	expired entry.Index      // what lies before this entry may go at any time
 }
 
@@ -52,6 +52,8 @@ func (c *catalog) findChunk(name string) (int, bool) {
 func (c *catalog) addChunk(l archive.Listed) {
 	if i, found := c.findChunk(l.Name); !found {
 		c.chunks = slices.Insert(c.chunks, i, l)
+	} else {
+		c.chunks[i] = l
 	}
 	if l.After == 0 {
 		c.addBase(origin)

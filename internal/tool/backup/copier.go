@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,14 @@ const damagePause = time.Minute
 // A Copier brings a backup up to date. It only reads the source. Chunks and snapshots
 // can be copied side by side, so that a snapshot of many gigabytes holds up no write.
 type Copier struct {
+	// CheckRate is how many bytes a second Follow spends on reading the backup again. It must be positive.
+	CheckRate int64
+
 	source *archive.Archive
 	backup *Backup
 	now    func() time.Time
 
-	copiedBytes, failures atomic.Int64
+	copiedBytes, checkedBytes, failures atomic.Int64
 
 	// Only the caller of copyChunks uses these.
 	highest entry.Position // the furthest entry that any object in the backup may have
@@ -38,11 +42,15 @@ type Copier struct {
 	identity, identities uint64
 	vouched              int64 // the last time, by a leader's clock, for which a head has spoken
 
-	mu      sync.Mutex
-	catalog catalog
-	head    head.Head // the source's last that passed the checks
-	damage  map[string]damage
-	lost    bool // chunks have left the catalog, so the cursor is wrong
+	mu       sync.Mutex
+	catalog  catalog
+	head     head.Head         // the source's last that passed the checks
+	damage   map[string]damage // what could not be copied
+	verdicts map[string]verdict
+	unsound  map[string]piece // those whose verdict is damage
+	// restorable says that revision and current hold: the footing has been read, and no damage or loss has been found in it since.
+	restorable bool
+	lost       bool // chunks have left the catalog, so the cursor is wrong
 	// revision is the last that has been claimed. The backup has every write that was confirmed by the time current.
 	revision int64
 	current  time.Time
@@ -60,7 +68,7 @@ func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucke
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
-	c := &Copier{source: source, now: o.Now, damage: map[string]damage{}}
+	c := &Copier{CheckRate: DefaultCheckRate, source: source, now: o.Now, damage: map[string]damage{}}
 	if c.now == nil {
 		c.now = time.Now
 	}
@@ -75,9 +83,13 @@ func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucke
 
 // resume learns what earlier processes have copied.
 func (c *Copier) resume(ctx context.Context) (err error) {
-	if c.catalog, err = c.backup.surveyToCopy(ctx); err != nil {
+	found, err := c.backup.surveyToCopy(ctx)
+	if err != nil {
 		return err
 	}
+	c.mu.Lock()
+	c.catalog, c.verdicts, c.unsound = found, map[string]verdict{}, map[string]piece{}
+	c.mu.Unlock()
 	parted, err := c.backup.lastNote(ctx, partedPrefix)
 	if err != nil {
 		return err
@@ -105,15 +117,36 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 	}
 	highest := c.catalog.highest()
 	if c.highest, _, err = c.backup.entryAt(ctx, &c.catalog, highest); err == nil && c.highest.Index != highest {
-		return fmt.Errorf("its last chunk, which ends with entry %d, is damaged: delete that object, or begin another backup in a new prefix", highest)
+		c.highest, err = c.recallEnd(ctx, highest)
 	}
 	return err
+}
+
+// recallEnd returns the position at which the backup ends, though its last chunk is too damaged to say. The source knows
+// it if it still names that chunk. If it has dropped the chunk, the writer's epoch in the name is all that checkLineage goes by.
+func (c *Copier) recallEnd(ctx context.Context, highest entry.Index) (entry.Position, error) {
+	last := c.catalog.chunks[slices.IndexFunc(c.catalog.chunks, func(l archive.Listed) bool { return l.Last == highest })]
+	v, err := c.source.ExistingHead(ctx)
+	if err != nil {
+		return entry.Position{}, err
+	}
+	if name, _ := objname.Parse(last.Name); highest < v.Floor.Index {
+		return entry.Position{Index: highest, Epoch: name.Writer}, nil
+	}
+	chunks, err := c.source.ChunksAfter(ctx, v.Manifest, max(highest-1, v.Floor.Index))
+	if err != nil {
+		return entry.Position{}, err
+	}
+	if i := slices.IndexFunc(chunks, func(chunk head.Chunk) bool { return objname.Chunk(chunk) == last.Name }); i >= 0 {
+		return chunks[i].Last, nil
+	}
+	return entry.Position{}, fmt.Errorf("its last chunk, %s%s, %w", dataPrefix, last.Name, errSpoiled)
 }
 
 // beginAgain forgets all that c knows of the backup, and takes it up as a new process would. No job may be running.
 func (c *Copier) beginAgain(ctx context.Context) error {
 	c.mu.Lock()
-	c.head, c.revision, c.current, c.vouched = head.Head{}, 0, time.Time{}, 0
+	c.head, c.revision, c.current, c.vouched, c.restorable = head.Head{}, 0, time.Time{}, 0, false
 	c.mu.Unlock()
 	if err := c.backup.putMarkers(ctx, c.backup.Backup); err != nil {
 		return err
@@ -121,10 +154,13 @@ func (c *Copier) beginAgain(ctx context.Context) error {
 	return c.resume(ctx)
 }
 
-// Revision returns the last that the backup can restore, or 0.
+// Revision returns the last that the backup can restore. It is 0 until c has read back all which that needs, and while any of it is damaged.
 func (c *Copier) Revision() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.restorable {
+		return 0
+	}
 	return c.revision
 }
 
@@ -218,22 +254,30 @@ func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
 		return copied
 	})
 	c.mu.Unlock()
-	err = c.source.CopyChunks(ctx, chunks, c.store, func(chunk head.Chunk, err error) {
+	if err := cmp.Or(c.transferChunks(ctx, chunks), damaged); err != nil {
+		return err
+	}
+	c.cursor = h.Tip.Index
+	return nil
+}
+
+// transferChunks copies them, and reads them back. It goes on past damage in the source, and then returns it.
+func (c *Copier) transferChunks(ctx context.Context, chunks []head.Chunk) error {
+	var (
+		damaged error
+		copied  []piece
+	)
+	err := c.source.CopyChunks(ctx, chunks, c.store, func(chunk head.Chunk, err error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil {
 			damaged, c.damage[objname.Chunk(chunk)] = err, damage{err, c.now()}
 		} else {
 			c.catalog.addChunk(archive.ListedChunk(chunk))
+			copied = append(copied, chunkPiece(archive.ListedChunk(chunk)))
 		}
 	})
-	if err != nil {
-		return err
-	}
-	if damaged == nil {
-		c.cursor = h.Tip.Index
-	}
-	return damaged
+	return cmp.Or(err, c.checkAll(ctx, copied), damaged)
 }
 
 // copySnapshot copies the best base, unless the backup has one as new. It reports whether it did.
@@ -249,7 +293,12 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 	if known != nil {
 		return false, known
 	}
+	err := c.transferSnapshot(ctx, s)
+	return err == nil, err
+}
 
+// transferSnapshot copies those of s's objects that the backup lacks or has damaged. It reads all back before s counts as finished.
+func (c *Copier) transferSnapshot(ctx context.Context, s head.Snapshot) error {
 	var had []bucket.Object
 	err := c.source.Retry(ctx, func() (err error) {
 		had, err = view{backup: c.backup.bucket}.List(ctx, objname.Snapshot(s))
@@ -261,23 +310,35 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 				return false, nil
 			}
 			found, err := c.backup.get(ctx, dataPrefix+name)
-			if err != nil {
-				return false, err
+			if errors.Is(err, bucket.ErrNotFound) {
+				return false, nil
 			}
-			return true, c.backup.check(dataPrefix+name, found, size)
+			// A change of key gives the source's other bytes, but the same size.
+			return err == nil && int64(len(found)) == size && c.backup.data.CheckCopy(name, found) == nil, err
 		}, c.store)
 	}
-	if err == nil {
-		err = c.backup.put(ctx, finishedName(s), head.EncodeForBackup(s))
+	if err != nil {
+		if archive.IsDamage(err) || errors.Is(err, errSpoiled) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.damage[objname.Snapshot(s)] = damage{err, c.now()}
+		}
+		return err
+	}
+	began := c.now()
+	if err := c.readSnapshot(ctx, s, unpaced, c.backup.opts.Parallelism); err != nil {
+		return fmt.Errorf("read a snapshot back from the backup: %w", err)
+	}
+	if err := c.backup.put(ctx, finishedName(s), head.EncodeForBackup(s)); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil {
-		c.catalog.addBase(base{s, c.now()})
-	} else if archive.IsDamage(err) || errors.Is(err, errSpoiled) {
-		c.damage[objname.Snapshot(s)] = damage{err, c.now()}
-	}
-	return err == nil, err
+	c.catalog.addBase(base{s, c.now()})
+	c.catalog.spoiled = slices.DeleteFunc(c.catalog.spoiled, func(l archive.Listed) bool { return l.Name == finishedName(s) })
+	c.verdicts[objname.Snapshot(s)] = verdict{began: began}
+	delete(c.unsound, objname.Snapshot(s))
+	return nil
 }
 
 // copyLedger notes which revisions the source's restores may use, so that one from the backup keeps clear of them.

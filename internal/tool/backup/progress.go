@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -28,9 +30,12 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 	if reached && !joined {
 		next.from = min(c.catalog.bases[len(c.catalog.bases)-1].At.Index, next.through)
 	}
+	unsound := c.judgeFooting()
 	c.mu.Unlock()
-	if !reached {
+	if !reached || errors.Is(unsound, errUnread) {
 		return false, nil
+	} else if unsound != nil {
+		return false, unsound
 	}
 	news := !claimed || last.through < next.through
 	if news {
@@ -46,6 +51,7 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 	if c.revision = h.Tip.Revision; news {
 		c.catalog.claims = append(c.catalog.claims, next)
 	}
+	_ = c.judgeFooting() // damage may have been found since
 	return true, nil
 }
 
@@ -128,7 +134,11 @@ func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
 		present[l.Name] = true
 	}
 	c.bases = slices.DeleteFunc(c.bases, func(s base) bool {
-		return s != origin && slices.ContainsFunc(objname.SnapshotObjects(s.Snapshot), func(name string) bool { return !present[name] })
+		partial := s != origin && slices.ContainsFunc(objname.SnapshotObjects(s.Snapshot), func(name string) bool { return !present[name] })
+		if partial {
+			c.spoiled = append(c.spoiled, archive.Listed{Object: bucket.Object{Name: finishedName(s.Snapshot)}, Last: s.At.Index})
+		}
+		return partial
 	})
 	return c, err
 }
@@ -151,6 +161,9 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 		if was && !is && l.Last > found.expired {
 			lost = append(lost, dataPrefix+l.Name)
 		}
+		if was && !is {
+			c.forget(l.Name)
+		}
 		return was && !is
 	})
 	c.catalog.bases = slices.DeleteFunc(c.catalog.bases, func(b base) bool {
@@ -159,11 +172,16 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 		if gone && b.At.Index >= found.expired {
 			lost = append(lost, "one of the snapshot "+finishedName(b.Snapshot))
 		}
+		if gone {
+			c.forget(objname.Snapshot(b.Snapshot))
+		}
 		return gone
 	})
+	c.catalog.spoiled = found.spoiled
 	if len(lost) == 0 {
 		return nil
 	}
 	c.lost = true
+	_ = c.judgeFooting() // damage is reported by whoever finds it
 	return fmt.Errorf("the backup has lost %d objects, such as %s. What the source still has is copied again: run `cairn verify` to see what is left", len(lost), lost[0])
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // verify does to the backup in b what the command does.
@@ -174,7 +173,7 @@ func TestARunReportsNothingThatRestsOnALostObject(t *testing.T) {
 	}
 }
 
-func TestADamagedObjectInTheWayIsNotCountedAsCopied(t *testing.T) {
+func TestADamagedObjectInTheWayIsCopiedAgain(t *testing.T) {
 	for _, part := range []string{"", "meta", "000000"} {
 		w := newWorld(t)
 		w.write(4)
@@ -187,10 +186,6 @@ func TestADamagedObjectInTheWayIsNotCountedAsCopied(t *testing.T) {
 		}
 		w.flip(w.target, name)
 		w.write(1)
-		if err := w.tryBackup(w.locked(), 0); err == nil || !strings.Contains(err.Error(), name) {
-			t.Errorf("with a damaged %s it ended with %v", name, err)
-		}
-		w.remove(w.target, name)
 		w.backUp()
 	}
 }
@@ -432,7 +427,6 @@ func TestAFollowingCopierNoticesThatItsLastPutsHaveGone(t *testing.T) {
 }
 
 func TestARunReportsNothingThatRestsOnADamagedObject(t *testing.T) {
-	known.Bug(t, "rounds-2", `it reported revision \d+, which cannot be restored`)
 	for _, kind := range []string{"chunk", "snapshot"} {
 		t.Run(kind, func(t *testing.T) {
 			w := newWorld(t)

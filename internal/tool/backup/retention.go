@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // basesMin are kept whatever their age, so that one damaged snapshot does not cost the whole backup.
@@ -51,10 +52,17 @@ func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 	}
 	expired := func(l archive.Listed) bool { return l.Last <= floor }
 	c.mu.Lock()
-	c.catalog.bases = slices.DeleteFunc(c.catalog.bases, func(b base) bool { return b.At.Index < floor })
+	c.catalog.bases = slices.DeleteFunc(c.catalog.bases, func(b base) bool {
+		if b.At.Index < floor {
+			c.forget(objname.Snapshot(b.Snapshot))
+		}
+		return b.At.Index < floor
+	})
+	c.catalog.expired = max(c.catalog.expired, floor)
 	for _, l := range c.catalog.chunks {
 		if expired(l) {
 			names = append(names, dataPrefix+l.Name)
+			c.forget(l.Name)
 		}
 	}
 	c.mu.Unlock()

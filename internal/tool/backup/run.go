@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
 )
@@ -19,6 +20,8 @@ const (
 	pollInterval = time.Second
 	// slowInterval is how often it looks for new blocks of revisions, and repeats a complaint.
 	slowInterval = time.Minute
+	// patrolInterval is how often it reads a small backup again. A large one takes longer, at Copier.CheckRate.
+	patrolInterval = 30 * time.Second
 	// surveyInterval is how often it lists the backup again. That is well within a source's default retention.
 	surveyInterval = 15 * time.Minute
 	// roundsMax lets Once pass over each of a head's snapshots, should all but the last be damaged.
@@ -43,7 +46,7 @@ func (c *Copier) Once(ctx context.Context) error {
 // catchUp returns nil when the backup can restore all that the source's bucket held as it was called.
 func (c *Copier) catchUp(ctx context.Context) error {
 	var obstacle error
-	for range roundsMax {
+	for round := range roundsMax {
 		h, err := c.readHead(ctx)
 		if err != nil {
 			return err
@@ -56,11 +59,23 @@ func (c *Copier) catchUp(ctx context.Context) error {
 		if !canBeGotAround(snapshotErr) {
 			return snapshotErr
 		}
-		reached, err := c.claimTip(ctx, h)
-		if err != nil {
+		if err := c.checkFooting(ctx); err != nil {
 			return err
 		}
-		if obstacle = cmp.Or(snapshotErr, chunksErr, obstacle); reached {
+		if round == 0 {
+			if err := c.checkSample(ctx); err != nil {
+				return err
+			}
+		}
+		mendErr := c.mend(ctx) // which matters only if the footing is still damaged
+		reached, unsound := c.claimTip(ctx, h)
+		if unsound != nil && !isUnreadable(unsound) {
+			return unsound
+		}
+		if obstacle = cmp.Or(snapshotErr, chunksErr, obstacle); unsound != nil {
+			obstacle = errors.Join(unsound, cmp.Or(snapshotErr, chunksErr, mendErr))
+		}
+		if reached {
 			if archive.IsDamage(obstacle) {
 				c.backup.opts.Logger.Warn("the source is damaged, and the backup has done without that object", "error", obstacle)
 			}
@@ -101,7 +116,12 @@ func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration)
 	jobs.Go(func() {
 		c.repeat(ctx, "copying new writes", pollInterval, func() error {
 			for _, name := range append([]string{markerName}, c.lastClaims()...) {
-				_, err := c.backup.get(ctx, name)
+				data, err := c.backup.get(ctx, name)
+				if err == nil && name == markerName {
+					if _, err = head.DecodeFromBackup[head.Backup](data); err != nil {
+						stop() // beginAgain says what to do
+					}
+				}
 				if errors.Is(err, bucket.ErrNotFound) {
 					c.failures.Add(1)
 					c.backup.opts.Logger.Error("the backup has lost its object " + name + ". What the source still has is copied again: run `cairn verify` to see what is left")
@@ -127,6 +147,12 @@ func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration)
 			return c.Expire(ctx, retention)
 		})
 	})
+	jobs.Go(func() {
+		c.repeat(ctx, "checking and mending the backup", pollInterval, func() error { return errors.Join(c.checkFooting(ctx), c.mend(ctx)) })
+	})
+	for _, pieces := range []func(*catalog) []piece{(*catalog).footing, (*catalog).older} {
+		jobs.Go(func() { c.repeat(ctx, "reading the backup again", patrolInterval, c.patrol(ctx, pieces)) })
+	}
 	jobs.Go(func() { c.repeat(ctx, "copying the ledger", slowInterval, func() error { return c.copyLedger(ctx) }) })
 	jobs.Wait()
 }

@@ -106,6 +106,12 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 		archive.ErrNotRetained, why, s.Tip.Revision, s.Written().UTC().Format(time.RFC3339)))...)
 }
 
+// NotesReports reports whether the backup has a record of what its copiers reported. Those of the first release kept none.
+func (b *Backup) NotesReports(ctx context.Context) (bool, error) {
+	source, err := b.lastNote(ctx, sourcePrefix)
+	return source[0] != 0, err
+}
+
 // A reading is a catalog without what has expired, and what a restore takes over from the source.
 type reading struct {
 	catalog
