@@ -41,6 +41,7 @@ type store struct {
 	syncFile func(*os.File) error
 	turn     chan struct{} // is full while a call holds the lock or polls it, so that the others queue
 	tidied   sync.Once
+	placed   sync.Map // has a placement for each object at the top that this store has put, since any may be named as a landmark
 }
 
 // URL returns the URL of the bucket in a directory.

@@ -6,11 +6,9 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestNoPutIsConfirmedInAnOldCopyUnderTheMountPoint(t *testing.T) {
-	known.Bug(t, "keeps-1", "the disk lacks a confirmed chunk")
 	dir, ctx := t.TempDir(), t.Context()
 	mount, away, hidden := dir+"/mnt", dir+"/away", dir+"/hidden"
 	must(0, os.Mkdir(mount, 0o700))
@@ -26,4 +24,18 @@ func TestNoPutIsConfirmedInAnOldCopyUnderTheMountPoint(t *testing.T) {
 	if _, _, err := b.Get(ctx, "chunks/1"); refusal == nil && err != nil {
 		t.Error("the disk lacks a confirmed chunk:", err)
 	}
+}
+
+func TestPutsGoOnInADiskThatComesBackAsAnotherDeviceAndAfterAnothersHead(t *testing.T) {
+	dir, ctx := t.TempDir(), bucket.WithLandmark(t.Context(), "head")
+	b := open(dir + "/bucket")
+	must(b.Put(t.Context(), "head", []byte("ours"), bucket.Condition{}))
+	must(0, errors.Join(os.Rename(dir+"/bucket", dir+"/away"), os.CopyFS(dir+"/bucket", os.DirFS(dir+"/away"))))
+	put := must(os.Stat(dir + "/away/head")).ModTime()
+	must(0, os.Chtimes(dir+"/bucket/head", put, put))
+	must(b.Put(ctx, "chunks/1", nil, bucket.Condition{}))
+
+	must(b.Put(t.Context(), "head", []byte("ours again"), bucket.Condition{}))
+	must(open(dir+"/bucket").Put(t.Context(), "head", []byte("theirs"), bucket.Condition{}))
+	must(b.Put(ctx, "chunks/2", nil, bucket.Condition{}))
 }

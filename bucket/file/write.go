@@ -51,13 +51,32 @@ func (s *store) put(ctx context.Context, name string, data []byte, cond bucket.C
 			if err := s.makeDir(filepath.Dir(target)); err != nil {
 				return err
 			}
-			return os.Rename(draft.Name(), target)
+			if strings.Contains(name, "/") {
+				return os.Rename(draft.Name(), target)
+			}
+			return s.place(draft.Name(), name)
 		})
 	}
 	if err != nil {
 		_ = os.Remove(draft.Name()) // or else a later process does
 	}
 	return tag, err
+}
+
+// A placement is where an object was put, and its file.
+type placement struct{ root, file os.FileInfo }
+
+// place renames a draft to a name at the top, and remembers where.
+func (s *store) place(draft, name string) error {
+	root, rootErr := os.Stat(s.root)
+	file, err := os.Stat(draft)
+	if err = errors.Join(rootErr, err); err == nil {
+		err = os.Rename(draft, s.path(name))
+	}
+	if err == nil {
+		s.placed.Store(name, placement{root, file})
+	}
+	return err
 }
 
 // fill makes draft the durable next version of an object, and returns its ETag.
@@ -88,6 +107,7 @@ func (s *store) Delete(ctx context.Context, name string) error {
 	if info, err := os.Stat(s.path(name)); isMissing(err) || err == nil && info.IsDir() {
 		return s.wrap("delete", name, s.settled(name, s.absence(nil)))
 	}
+	s.placed.Delete(name)
 	err = s.change(ctx, name, bucket.Condition{}, s.remove)
 	return s.wrap("delete", name, s.settled(name, err))
 }
@@ -133,14 +153,24 @@ func (s *store) mayChange(ctx context.Context, name string, cond bucket.Conditio
 }
 
 // checkLandmark keeps a put from landing under a mount point, where it would be hidden once the disk is back.
+// An old copy there has the landmark too, but is another directory, and lacks the version that this store put last.
+// A disk that has come back as another device has that version.
 func (s *store) checkLandmark(ctx context.Context) error {
 	name := bucket.Landmark(ctx)
 	if name == "" {
 		return nil
 	}
-	_, err := os.Stat(s.path(name))
+	file, err := os.Stat(s.path(name))
 	if isMissing(err) {
 		return fmt.Errorf("%w: %s is missing, so its disk may not be mounted", bucket.ErrNoBucket, s.path(name))
+	}
+	last, known := s.placed.Load(name)
+	if err != nil || !known || file.ModTime().Equal(last.(placement).file.ModTime()) {
+		return err
+	}
+	root, err := os.Stat(s.root)
+	if err == nil && !os.SameFile(root, last.(placement).root) {
+		return fmt.Errorf("%w: %s is not the directory in which %s was last put, so its disk may not be mounted", bucket.ErrNoBucket, s.root, name)
 	}
 	return err
 }

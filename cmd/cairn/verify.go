@@ -67,7 +67,7 @@ func verifyCluster(ctx context.Context, a *archive.Archive) (verify.Report, erro
 	if err != nil {
 		return report, err
 	}
-	for _, outcome := range []error{identity.Verify(ctx, a, report.Head.Cluster), revisions.Verify(ctx, a)} {
+	for _, outcome := range []error{identity.Verify(ctx, a, report.Head.Cluster), revisions.Verify(ctx, a, report.Head.Cluster)} {
 		if damage, isDamage := errors.AsType[*archive.DamageError](outcome); isDamage {
 			report.Damaged = append(report.Damaged, damage)
 		} else {

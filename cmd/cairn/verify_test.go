@@ -3,8 +3,6 @@ package main
 import (
 	"strings"
 	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestVerifyNamesADamagedLedgerAndALostIdentity(t *testing.T) {
@@ -37,7 +35,6 @@ func TestVerifyNamesADamagedLedgerAndALostIdentity(t *testing.T) {
 }
 
 func TestVerifyNamesALedgerThatWasDeleted(t *testing.T) {
-	known.Bug(t, "errands-9", "verify returned <nil>")
 	e := &estate{T: t, dir: t.TempDir(), keys: map[string]string{}, states: map[int64]map[string]string{}}
 	e.succeed("home", "init")
 	e.live("home", "a")

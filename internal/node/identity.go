@@ -123,6 +123,7 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 	defer admitting.Wait()
 	admitting.Go(func() { p.admitApplicants(ctx, r) })
 	var brokenAt uint64 // the head's counter when the last look failed, or 0
+	var complete bool   // the identity has all that this release adds to one
 	every(ctx, identityCheckLeases*p.Protocol.Lease, func() {
 		before := r.Status()
 		if p.ReadOnly || !before.Leading {
@@ -136,6 +137,8 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 			}
 		case err == nil && id != 0 && id != p.identity:
 			p.logger.Error("the bucket was adopted while this node ran; restart every node that ran then, and the clients")
+		case err == nil && id != 0 && !complete:
+			complete, brokenAt = identity.Complete(ctx, p.archive, before.Head.Cluster, id) == nil, 0
 		case err == nil && id != 0, err != nil && !errors.Is(err, identity.ErrCopy):
 			brokenAt = 0
 		case brokenAt == 0:

@@ -18,9 +18,8 @@ import (
 // takes no peer of another identity, and checks a head whose holder it has not met as a starting node does.
 
 // An adoption is the head.Loss of a bucket that has another identity than this node.
-type adoption struct {
-	inPlace bool // it may be this node's own prefix, which has been put back
-}
+// That may be the node's own prefix, put back. But it may as well be a copy beside a home that goes on, so the node never joins it unasked.
+type adoption struct{}
 
 func (adoption) Unwrap() error { return head.Replaced }
 func (adoption) Error() string {
@@ -41,10 +40,10 @@ func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.ident
 
 // checkIdentity returns an adoption if the bucket has another identity than this node.
 func (m *member) checkIdentity(ctx context.Context) error {
-	id, inPlace, err := identity.Stored(ctx, m.archive, m.head.Load())
+	id, err := identity.Stored(ctx, m.archive, m.head.Load().Cluster)
 	if m.isOtherIdentity(id) {
 		m.otherHome.Store(id)
-		return adoption{inPlace}
+		return adoption{}
 	}
 	return err
 }
@@ -70,11 +69,8 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	case mark.Check(h) != nil: // the replica halts
 		return nil
 	}
-	recovered := h.Recovered > known.Recovered // it then starts over, and takes any identity
-	if recovered {
-		if err := m.checkIdentity(ctx); err != (adoption{inPlace: true}) {
-			return err
-		}
+	if h.Recovered > known.Recovered { // it then starts over, and would take any identity
+		return m.checkIdentity(ctx)
 	}
 	var met bool
 	var committed entry.Position
@@ -84,13 +80,11 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 			committed = state.Position()
 		}
 		return nil
-	}); err != nil || met && !recovered {
+	}); err != nil || met {
 		return err
 	}
-	if !recovered {
-		if err := m.checkIdentity(ctx); err != nil {
-			return err
-		}
+	if err := m.checkIdentity(ctx); err != nil {
+		return err
 	}
 	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
 		committed = spilled
@@ -99,9 +93,6 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 		return nil
 	}
 	kinship, err := m.findIn(ctx, h, committed)
-	if recovered && kinship != archive.OnHistory { // this node's own bucket may yet come back, and needs those writes
-		return cmp.Or[error](err, adoption{inPlace: true})
-	}
 	if kinship == archive.OffHistory || h.Tip.Index < committed.Index && h.Tip.Epoch > committed.Epoch {
 		return fmt.Errorf("%w, or --bucket leads to a clone of the store: its history lacks confirmed writes through revision %d", head.RolledBack, committed.Revision)
 	}

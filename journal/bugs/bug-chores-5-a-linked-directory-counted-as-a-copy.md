@@ -17,3 +17,6 @@ Nodes, `cairn adopt` and `cairn recover` still compare the text, so no link can 
 **Tests.** `TestADirectoryIsItselfThroughALink` and `TestACopyOfAClosedOriginalCanBeReadThoughItHasTheSameName` in internal/storage/archive/identity.
 
 `TestAContainersVolumeCanBeReadFromItsHost` shows what is left, and is marked.
+
+**Fixed since.** The identity has [its anchor's device, inode and time of change](bug-moves-10-a-closed-original-in-use.md), which a mount at another path keeps and no copy does. The commands that only read take such a directory for the home. Nodes still compare the path.
+Where the container runs in a virtual machine, the host sees other numbers, and the link is still needed. The test has real directories now, and is no longer marked.

@@ -42,3 +42,9 @@ In test/recovery, `TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOu
 In internal/storage/archive/identity, `TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts` and the last two of closing_test.go.
 `TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica` and `TestOnlyANodeInTheSameStoreIsAnsweredItsGreeting` in internal/node, and `TestAStartWithTheWrongKeysLeavesALogThatHasLostItsManifest` and `TestAnEarlierReleaseLeavesNoFileUnderAKeyThatItRetires` in internal/storage/wal.
 `TestALaggingNodesLastCopyHasALowerNumberThanOneOfAnEarlierRelease` in internal/node.
+
+**copies-1 is fixed since.** A running node never joins a bucket that has another identity, whatever it holds. It halts and asks for a restart, or goes on once the name leads home. That deletes the comparison of a leader's clock with the store's.
+The cost is the one that the second reading named: a node that slept while its own prefix was put back, adopted and rebuilt must be restarted.
+
+`TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL` is no longer marked. `TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther` demanded the opposite of a run that looks the same, so both could not pass.
+It now demands that the sleeper asks for a restart, and serves after one. Its other claims are as they were: the sleeper stops no other node, and every key is kept.

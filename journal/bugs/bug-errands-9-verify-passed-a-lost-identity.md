@@ -21,3 +21,11 @@ An anchor that was rewritten in place looks like that of a whole copy, under the
 
 **The deleted ledger is open.** `TestVerifyNamesALedgerThatWasDeleted` is marked. No fix was built. To fail without a ledger would fail every sound cluster that was never restored, and a restore may write no other object in its source.
 What is left is to give each cluster a ledger at birth, and to say so in the head, which changes the format.
+
+**Fixed since.** Whoever writes a cluster's identity first gives it a ledger that has given out nothing, and the identity says so (`has_ledger`). A leader adds both to a cluster of an earlier release.
+So `cairn verify` names a ledger that is missing, and whoever begins it again warns that only chance keeps the blocks apart. Nothing replaces a lost ledger in silence, not even an adoption.
+The flag is in the identity and not in the head, because a recovery makes a head from nothing, and the protocol need not know of it.
+
+A ledger that was deleted before the upgrade stays unknown. So does one that is deleted together with the identity, once that has been written again; until then the command names the identity.
+
+The test is no longer marked. `TestALeaderCompletesTheIdentityOfAnEarlierRelease` is new. `TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated` counted all objects, and now counts those under identity/.

@@ -19,3 +19,9 @@ But a node whose whole directory was deleted could then not save its log, and `c
 **Tests.** `TestNoPutIsConfirmedUnderTheMountPointWhileTheDiskIsAway` in bucket/file, and `TestADirectoryWithoutAHeadTakesASavedLogButNoLeadersChunk` in internal/storage/archive.
 
 `TestNoPutIsConfirmedInAnOldCopyUnderTheMountPoint` in bucket/file shows what is left, and is marked.
+
+**Fixed since.** The store remembers in which directory it last put the head, and that file's time. A leader's put of data needs the same directory, or else that very version of the head.
+An old copy is neither. A disk that comes back as another device has that version, and a successor's head is in the same directory, so neither is refused. What a node saves for a recovery has no landmark, as before.
+It costs two calls of `stat` for each put of the head. The test is no longer marked, and `TestPutsGoOnInADiskThatComesBackAsAnotherDeviceAndAfterAnothersHead` guards the other side.
+
+A copy that has the leader's very last head, with its time, passes. It was made within a third of a lease, and is an [exact clone](bug-known-X10-an-exact-clone.md): the put of the next head would land there too.

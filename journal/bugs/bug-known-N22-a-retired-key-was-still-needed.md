@@ -20,3 +20,17 @@ It now does without the key only of a chunk that was put no earlier than those w
 **Tests.** `TestARecoveryAsksForTheKeyOfABranchThatARollbackHasCutOff`, `TestRekeyStopsOnceTheOldKeyFileIsPutBack`, `TestAChangeOfTheKeyThatIsTakenBackInAnOutageNeverLands`. `TestARecoveryDoesWithoutTheKeyOfAnOrphanThatLandedLate` was marked, and `TestARecoveryAsksForTheKeyOfEveryChunkThatNoOtherReplaces` guards the other side.
 
 `TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate` shows the late snapshot, and is marked.
+
+**The late snapshot is fixed since.** It is treated as a late chunk is. If what can be read reaches at least as far as its name, and an up-to-date saved log says that its key was retired, the recovery passes over it.
+Without such a log it takes the key or `--accept-loss`. One that lies beyond all else always needs its key. A recovery reads no index, so a late one never needed a key.
+The test is no longer marked. It now has a saved log, as the chunk's has, and first checks the refusal without one. Its late objects, which include the indexes, come from the cluster's own history, and no longer from a copy that had committed a second branch.
+`TestARecoveryNeedsTheKeyOfASnapshotThatLiesBeyondAllElse` guards the other side.
+
+**The retired key still reads a late put,** until the leader's sweep deletes it. No proof is claimed, since there are designs that close it. None was built.
+
+| design | what it costs |
+|---|---|
+| Put an empty object first, and then the data on condition of its ETag. A change of key deletes the empty ones, and a late put then fails. | A second trip and a second request for every chunk of an encrypted cluster. Without voters that doubles the time of a write. |
+| Encrypt with a data key that only the head has, under the file's key. | The keys are then lost with the head, which a recovery must do without. Any earlier version of the head gives the old data key away. |
+
+A late put holds only what was written before the change, which that key could read until then. It shows nothing that was written later.

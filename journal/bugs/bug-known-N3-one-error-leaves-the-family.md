@@ -20,3 +20,25 @@ In a test four racing restores started 2.5 × 10^12 apart, and 64 of them 1.5 ×
 To stack whole blocks would pass 10^14 after fifty drills, and with small ones the restored cluster would need the backup for ever. While that promise holds, a backup is a source that may only be read.
 
 **Tests.** errors_test.go in internal/storage/archive/revisions. `TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows` stood for a denial by any error, and for a lost ledger by a denial. It uses the real ones.
+
+## Why no program can notice
+
+**The claim.** Two restores, or two imports, that can write no common object cannot be given revisions that are certain to differ. A stock etcd watcher that moves between them cannot be told from one of their own.
+
+Let X be a source that can only be read, or a snapshot file.
+
+- **Run A.** An operator restores X into the empty prefix P, at time t.
+- **Run B.** At time t two operators restore X, into two empty prefixes of that same name in two stores, from machines that are alike and cannot reach each other.
+
+Each command in B has the inputs of A's, but for its random numbers: the same flags, clock and source, and an empty destination. It sees nothing of the other, which wrote only where it cannot read.
+A must finish, since a backup that is locked against writes is the one that survives a disaster. So each command in B finishes too, and draws its first revision from A's distribution, independently.
+There are fewer than 2^63 revisions. Two independent draws from one distribution over n values are equal with a probability of at least 1/n. So the chance of a meeting can be made small, and never zero.
+
+Now let both clusters pass revision r, with different writes. A watcher of the first has seen r, and asks the second to go on from r + 1. etcd's request has a key range and that number, and names no cluster.
+It is, byte for byte, the request of a watcher that saw r in the second cluster and whose connection broke. That one must be resumed. So the first is too, and misses what the second cluster wrote through r.
+
+**What the operator must avoid.** Restart stock watchers when you move them between two clusters that were restored from one backup or read-only source, or imported from one file. Or restore once, and make every further cluster from that one, whose ledger keeps them apart for certain.
+Package `client` and `cairn proxy` are not affected, since they never go from one cluster id to another.
+
+**What the proof does not cover.** It shows that the chance is not zero, and not that today's one in 500,000 is the least. Starts are drawn from 10^13 revisions, so that several moves in a row stay under the 10^14 that Lua's JSON keeps exact. All of 2^53 would make a meeting 900 times rarer, and break those clients at once.
+Where a backup can be written, its restores could agree through it. That was built and taken out, as is told above, since a restore promises to leave its backup as it is.

@@ -19,3 +19,27 @@ The node has the same flags and disk in both, and gets the same answer to every 
 So is [a replica that is kept up to date](bug-moves-6-a-live-replica.md), which could be told.
 
 **Tests.** `TestANodeDoesNotServeACloneThatHasKeptTheNamesAndTheTimes` in test/e2e, which was marked, and those of endpoints_test.go in internal/storage/archive/identity.
+
+## Why no program can notice
+
+**The claim.** No program can keep nodes off an exact clone that they reach by the very same URL, and also restart a cluster unattended. A clone is exact if it answers every request as the original would have at the moment of cloning.
+
+Take a cluster whose nodes have all stopped. Let S be its store, and D the nodes' disks and flags.
+
+- **Run A.** The nodes start on D. The URL leads to S. Nothing else runs.
+- **Run B.** S is cloned to S', and D to D'. Two networks that exchange no packet each have one pair, under the same names and addresses. Nodes start in both.
+
+A process learns of the world only by its flags, its disk, its clocks, its random numbers, the store's answers and its peers' and clients' messages. Give the second network of B the clocks, random numbers, clients and scheduling of A.
+Its first inputs equal A's, since D' = D and S' answers as S. If all inputs so far are equal then so are all outputs, and so the next inputs, since nothing outside that network sends it anything. By induction its processes do just what A's do. The same holds for the first network.
+In A the nodes must serve: that is a restart after a power cut, with nothing lost and nobody at hand. So in B both networks serve, and each confirms its own write at the next revision.
+Nothing that is added to a format helps, since it is cloned too. Nor does a fingerprint of the machine: in A the nodes may come back on other machines, as pods do.
+
+**A store that is replicated both ways** is no different. Let a leader be cut off from its peers just as the replication stalls. Its side sees the run in which one store is sound and the other nodes have died, and the other side the run in which the leader has died.
+Without voters the first must go on by itself, and the second must take over. Such a store has no atomic conditional put, which Cairn assumes.
+
+**What the operator must avoid.** Never run nodes both on a store and on a snapshot of its disks, or on two sides of a replicated one. Run `cairn adopt` on a clone before any node starts there, and use `cairn restore` for a drill.
+
+**What the proof does not cover.** In these two cases the runs look alike too, but a refusal would be safe in both, so serving is a choice.
+
+- A clone at a *new* endpoint, with clones of the disks of nodes that had not stopped. It looks like a crash after which the store has a new address. The refusal was built, and [cost ten confirmed writes](bug-moves-7-a-node-waits-while-it-is-needed.md), since a recovery gave the waiting node up.
+- A `file://` directory that was copied with its times, and is served at the same path on another machine. Its files can be [told from the originals](bug-moves-10-a-closed-original-in-use.md). But a node that refused it would also refuse its own directory on any file system that does not keep inode numbers across mounts.

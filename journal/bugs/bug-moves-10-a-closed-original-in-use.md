@@ -18,3 +18,13 @@ But the command need not adopt either unasked. It now refuses both without `--as
 `TestACopyOfADirectoryIsNotAdoptedOnceItsClosedOriginalHasBeenDeleted` is marked.
 
 **Tests.** `TestAReadOnlyNodeDoesNotServeAnOriginalThatHasMoved` in test/recovery, and `TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted` in internal/storage/archive/identity.
+
+**Fixed since.** A copy does not look like a renamed directory after all. A rename leaves each file's device, inode and time of change as they were, and no copy keeps all three.
+The identity now has those of its anchor (`file`), and only a directory that still matches is adopted without an original. Any other needs `--assume-no-original`.
+The inode alone would not do, since a copy that is made after the deletion is often given the same one. The leader notes them again after its start and as it stops, in case of a `chown` or a new device number.
+
+**Cost.** That flag, for a directory that was moved to another file system, or renamed before any node of this release had run in it.
+A clone of the disk itself keeps all three, and is [X10](bug-known-X10-an-exact-clone.md).
+
+**Tests.** The marked one has real directories now, in directory_test.go. `TestAnEmptyPlaceCountsOnlyForADirectoryThatHasLeftIt` let a clone in memory stand for a rename, which is the bug.
+It is now `TestAnEmptyPlaceDoesNotShowThatTheOriginalIsGone`, and `TestADirectoryThatWasRenamedIsAdoptedWithoutAnOriginal` checks its other claim with a real rename.

@@ -91,7 +91,6 @@ func TestRunningNodesRefuseACopyThatWasAdoptedAtTheirURLDuringAnOutage(t *testin
 }
 
 func TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL(t *testing.T) {
-	known.SlowBug(t, "copies-1", "given up its own bucket")
 	visitACopy(t, adoptedInAQuietOutage, "leads to a copy")
 }
 

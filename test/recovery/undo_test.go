@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -89,7 +90,9 @@ func TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther(t *te
 	s.must(err)
 	s.must(other.Start())
 	s.must(other.AwaitReady(s.ctx))
-	s.must(sleeper.AwaitReady(s.ctx))
+	// It cannot tell this from a copy that runs beside its own bucket, so it joins only once it is restarted.
+	s.must(cluster.Await(s.ctx, "the sleeper to ask for a restart", func(context.Context) error { return mustMention(sleeper.Log(), "restart this node") }))
+	s.must(errors.Join(sleeper.Stop(s.ctx), sleeper.Start(), sleeper.AwaitReady(s.ctx)))
 	s.confirmed = kept
 	s.requireAllKept()
 }

@@ -14,6 +14,10 @@ type Identity struct {
 	// Anchor names an object that is written once, and Modified is the Unix time in milliseconds that a listing shows for it.
 	Anchor   string `json:"anchor"`
 	Modified int64  `json:"modified"`
+	// File, in a directory, tells the anchor from any copy of it, wherever the directory is renamed to or mounted.
+	File string `json:"file,omitempty"`
+	// HasLedger says that the prefix has been given a Ledger, so that one which is missing has been lost.
+	HasLedger bool `json:"has_ledger,omitempty"`
 	// Endpoints are known to lead to this very store, oldest first. An identity that an earlier release wrote has none.
 	Endpoints []string `json:"endpoints,omitempty"`
 	// Since is the head's counter when the first of them was noted. While it stands there, no node has led and any endpoint may join them.

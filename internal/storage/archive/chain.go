@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -104,8 +105,8 @@ func (a *Archive) Kinship(ctx context.Context, m head.Manifest, p entry.Position
 }
 
 // FindSnapshots returns the complete ones among a cluster's objects, oldest first, with a guess
-// at each one's Weight. A snapshot's meta is written after its parts, and counts them.
-func (a *Archive) FindSnapshots(ctx context.Context, cluster uint64, objects []DataObject) (snapshots []head.Snapshot, _ error) {
+// at each one's Weight. A snapshot's meta is written after its parts, and counts them. Those whose key is lacking are left to the caller.
+func (a *Archive) FindSnapshots(ctx context.Context, cluster uint64, objects []DataObject) (snapshots []head.Snapshot, locked []Orphan, _ error) {
 	for _, o := range objects {
 		if o.Kind != objname.SnapshotsPrefix || !strings.HasSuffix(o.Name, objname.MetaSuffix) {
 			continue
@@ -119,13 +120,19 @@ func (a *Archive) FindSnapshots(ctx context.Context, cluster uint64, objects []D
 		switch err := a.describeSnapshot(ctx, o.Name, &s); {
 		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
 			a.opts.Logger.Error("passing over a damaged snapshot", "object", o.Name, "error", err)
+		case errors.Is(err, crypt.ErrWrongKey):
+			start, err := a.startOf(ctx, o.Object)
+			if err != nil {
+				return nil, nil, err
+			}
+			locked = append(locked, Orphan{o.Name, firstKey(start)})
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		default:
 			snapshots = append(snapshots, s)
 		}
 	}
-	return snapshots, nil
+	return snapshots, locked, nil
 }
 
 // describeSnapshot fills in what s's meta says of it.

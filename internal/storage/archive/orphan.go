@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// An Orphan is a chunk whose key is lacking, and whose name shows that others have taken its place. It may be a put that
+// An Orphan is a chunk or a snapshot whose key is lacking, and whose name shows that others have taken its place. It may be a put that
 // landed after its key was retired, or a branch that a rollback has cut off. Its time cannot tell which, since a copy has new times.
 type Orphan struct {
 	Object string

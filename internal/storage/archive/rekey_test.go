@@ -16,7 +16,6 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/rebuild"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // newEncryptedLeader has written some history under the key "old", and also has "new".
@@ -384,11 +383,13 @@ func recoverWithoutTheKeyOfABranch(t *testing.T, copiedLast bool) {
 }
 
 func TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate(t *testing.T) {
-	known.Bug(t, "known-N22", "asks for the retired key")
 	l := newEncryptedLeader(t)
+	l.Run(10, 8)
 	deposed := l.CopyBucket()
-	deposed.Run(10, 8)
 	late := objname.SnapshotObjects(deposed.Latest.Snapshots[len(deposed.Latest.Snapshots)-1])
+	for _, index := range Must(deposed.Bucket.List(l.Ctx, objname.IndexesPrefix)) {
+		late = append(late, index.Name)
+	}
 	l.TakeOver()
 	nameKeys(l, "new", "old")
 	l.Run(20, 8)
@@ -398,10 +399,35 @@ func TestARecoveryDoesWithoutTheKeyOfASnapshotThatLandedLate(t *testing.T) {
 		l.Replace(name, deposed.Contents(name))
 	}
 	l.Replace(objname.Head, nil)
+	running := l.Archive
 	l.Opts.Keys = crypttest.Ring(t, "new")
+	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); !errors.Is(err, rebuild.ErrUnread) {
+		t.Error("though nothing says that the key was retired, it ends with", err)
+	}
+	Must(0, running.SaveLog(l.Ctx, head.SavedLog{Node: "a", Seen: l.Latest.Mark(), Base: l.Latest.Tip, Last: l.Latest.Tip}, nil))
 	_, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{})
 	if errors.Is(err, crypt.ErrWrongKey) {
 		t.Fatal("the recovery asks for the retired key:", err)
 	}
 	Must(0, err)
+}
+
+func TestARecoveryNeedsTheKeyOfASnapshotThatLiesBeyondAllElse(t *testing.T) {
+	l := newEncryptedLeader(t)
+	further := l.CopyBucket()
+	further.Run(20, 8)
+	l.TakeOver()
+	nameKeys(l, "new", "old")
+	l.Run(3, 8)
+	Must(0, l.Archive.Rekey(l.Ctx, l.Latest.Head))
+	nameKeys(l, "new")
+	for _, name := range objname.SnapshotObjects(further.Latest.Snapshots[len(further.Latest.Snapshots)-1]) {
+		l.Replace(name, further.Contents(name))
+	}
+	Must(0, l.Archive.SaveLog(l.Ctx, head.SavedLog{Node: "a", Seen: l.Latest.Mark(), Base: l.Latest.Tip, Last: l.Latest.Tip}, nil))
+	l.Replace(objname.Head, nil)
+	l.Opts.Keys = crypttest.Ring(t, "new")
+	if _, err := rebuild.FindSurvivors(l.Ctx, l.Reader(), l.Latest.Cluster, head.Version{}); !errors.Is(err, crypt.ErrWrongKey) || errors.Is(err, rebuild.ErrUnread) {
+		t.Error("it ends with", err)
+	}
 }

@@ -96,7 +96,7 @@ func TestASalvageKeepsWhatCanBeHadAndIsNeverTakenForASnapshot(t *testing.T) {
 		t.Errorf("%d values are missing: %v", missing, err)
 	}
 	a := l.Reader()
-	if found, err := a.FindSnapshots(l.Ctx, l.Latest.Cluster, Must(a.ListData(l.Ctx, l.Latest.Cluster))); err != nil || len(found) > 0 {
+	if found, _, err := a.FindSnapshots(l.Ctx, l.Latest.Cluster, Must(a.ListData(l.Ctx, l.Latest.Cluster))); err != nil || len(found) > 0 {
 		t.Errorf("a rebuild finds %v: %v", found, err)
 	}
 	part := objname.Part(l.Latest.Salvage, 0)

@@ -148,7 +148,7 @@ func (p *Plan) adviceAfter(err error) (advice string) {
 	}
 	if errors.Is(err, rebuild.ErrUnread) {
 		advice = "\nAdd that key at the end of --encryption-key-file, and run this again. " +
-			"If it is gone, give --accept-loss: the chunk holds no confirmed write that others lack, unless an older head has been put back."
+			"If it is gone, give --accept-loss: the object holds no confirmed write that others lack, unless an older head has been put back."
 	}
 	if len(p.roll.records) == 0 || slices.ContainsFunc(p.roll.records, func(n head.Node) bool { return !n.Left }) {
 		advice += "\nNodes that are running may have the only copy of the data. Do not stop them before `etcdctl snapshot save` has worked: see docs/operate/recovery.md"

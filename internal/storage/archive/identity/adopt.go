@@ -145,7 +145,7 @@ func (c *adoptee) isHome(o *original) bool {
 }
 
 // findOriginal opens the bucket at url or, if that is empty, the home that c names, by c's own endpoint.
-// It returns nil if c is a directory that has left that path. An empty prefix shows nothing: the cluster may have moved on from it.
+// It returns nil if c is the very directory that had that path. An empty prefix shows nothing: the cluster may have moved on from it.
 func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, error) {
 	if url != "" {
 		return c.openOriginal(ctx, url)
@@ -163,7 +163,7 @@ func (c *adoptee) findOriginal(ctx context.Context, url string) (*original, erro
 	}
 	o, err := c.openOriginal(ctx, url)
 	gone := errors.Is(err, archive.ErrNoCluster) || errors.Is(err, bucket.ErrNoBucket)
-	if gone && scheme(url) == "file" && c.identity.move().To == "" && c.head.OutageLease() == 0 {
+	if gone && c.identity.isSameDirectory(c.Archive) && c.identity.move().To == "" && c.head.OutageLease() == 0 {
 		return nil, nil
 	}
 	return o, err

@@ -193,13 +193,13 @@ func TestACopyIsNotAdoptedUnlessItsOriginalIsClosedOrGoneOrGivenUp(t *testing.T)
 	p.requireOnlyHome(t, besideURL)
 }
 
-func TestAnEmptyPlaceCountsOnlyForADirectoryThatHasLeftIt(t *testing.T) {
+func TestAnEmptyPlaceDoesNotShowThatTheOriginalIsGone(t *testing.T) {
 	for _, place := range []string{"file:///", "s3://bucket/"} {
 		h := &home{T: t}
 		h.store = h.newStore()
 		Must(bootstrap.Init(t.Context(), openAt(h.store, place+"a"), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Released: true, Replicas: 1, Quorum: 1}))
-		renamed := places{place + "b": h.store.Clone()}
-		if _, err := adopt(renamed.open(place+"b"), AdoptOptions{}); (err == nil) != (place == "file:///") {
+		cloned := places{place + "b": h.store.Clone()}
+		if _, err := adopt(cloned.open(place+"b"), AdoptOptions{}); !errors.Is(err, ErrOriginalOpen) {
 			t.Errorf("%s, whose original is gone: %v", place, err)
 		}
 		p := places{place + "a": h.store, place + "b": h.store.Clone()}

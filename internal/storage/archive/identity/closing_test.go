@@ -15,7 +15,6 @@ import (
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // putBackAfterAMove writes a copy from before a move over the closed original, and tries to adopt it.
@@ -40,17 +39,6 @@ func TestACopyThatIsPutBackOverAClosedOriginalIsNotAdopted(t *testing.T) { putBa
 
 func TestACopyIsNotAdoptedWhereAClosedOriginalHasBeenDeleted(t *testing.T) {
 	putBackAfterAMove(t, true)
-}
-
-func TestACopyOfADirectoryIsNotAdoptedOnceItsClosedOriginalHasBeenDeleted(t *testing.T) {
-	known.Bug(t, "moves-10", "it is adopted")
-	h := newHomeAt(t, "file:///old")
-	p := places{"file:///old": h.store, "file:///new": h.copyTo(h.newStore(), ""), "file:///copy": h.copyTo(h.newStore(), "")}
-	Must(adopt(p.open("file:///new"), AdoptOptions{}))
-	delete(p, "file:///old")
-	if _, err := adopt(p.open("file:///copy"), AdoptOptions{}); err == nil {
-		t.Error("it is adopted")
-	}
 }
 
 // An earlier home keeps the chunks that have expired since, and a recovery would ask for their key.

@@ -1,3 +1,5 @@
 package identity
 
-var IdentityName = identityName
+import "github.com/cairn-kv/cairn/internal/storage/archive/objname"
+
+var IdentityName = objname.Identity

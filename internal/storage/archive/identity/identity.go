@@ -36,10 +36,6 @@ type notHome string
 func (e notHome) Error() string { return string(e) }
 func (e notHome) Unwrap() error { return ErrCopy }
 
-func identityName(cluster uint64) string {
-	return objname.Folder(objname.IdentityPrefix, cluster) + "record"
-}
-
 // location leaves out the URL's parameters, since nodes may reach one bucket by different endpoints.
 func location(a *archive.Archive) string { return locationOf(a.Options().URL) }
 
@@ -72,14 +68,12 @@ func Lineage(ctx context.Context, a *archive.Archive, cluster uint64) ([]uint64,
 }
 
 // Stored returns the identity that the bucket has, whether or not it holds there. It is 0 if that is missing or damaged.
-// It also reports whether that may have been adopted in the place of the bucket which had the head last:
-// it lists a's endpoint, and that bucket is not known to have gone on beside it.
-func Stored(ctx context.Context, a *archive.Archive, last *head.Head) (id uint64, inPlace bool, _ error) {
-	s, err := getIdentity(ctx, a, last.Cluster)
+func Stored(ctx context.Context, a *archive.Archive, cluster uint64) (uint64, error) {
+	s, err := getIdentity(ctx, a, cluster)
 	if errors.Is(err, ErrCopy) {
-		return 0, false, nil
+		return 0, nil
 	}
-	return s.ID, s.knows(a) && last.Written <= s.Modified, err
+	return s.ID, err
 }
 
 // Ensure is Read, but gives one to a cluster that has never had any. The caller vouches for its endpoint, which is noted.
@@ -115,7 +109,31 @@ func Mend(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) || err == nil && s.ID == 0 {
 		return putIdentity(ctx, a, cluster, head.Identity{ID: id, Former: s.Former, Endpoints: s.Endpoints, Since: s.Since}, s)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return Complete(ctx, a, cluster, id)
+}
+
+// Complete adds to a sound identity what an earlier release left out, and notes its anchor's file again if that has changed, as by chown.
+func Complete(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
+	s, err := readIdentity(ctx, a, cluster)
+	if err != nil || s.ID != id || s.HasLedger && s.File == fileOf(a, s.Anchor) {
+		return err
+	}
+	next, err := s.completed(ctx, a, s.Identity)
+	if err != nil {
+		return err
+	}
+	return putRecord(ctx, a, cluster, next, s)
+}
+
+// completed returns next, which is to be put in place of s, with its anchor's file and a ledger. It replaces no ledger that was lost, since that would hide the loss.
+func (s *storedIdentity) completed(ctx context.Context, a *archive.Archive, next head.Identity) (head.Identity, error) {
+	if next.File, next.HasLedger = fileOf(a, next.Anchor), true; s.HasLedger {
+		return next, nil
+	}
+	return next, revisions.Begin(ctx, a)
 }
 
 func newIdentity() uint64 { return max(rand.Uint64(), 1) }
@@ -194,17 +212,17 @@ func getHead(ctx context.Context, a *archive.Archive) (h head.Head, hadIdentity 
 func getIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (s storedIdentity, err error) {
 	var data []byte
 	err = a.Retry(ctx, func() (err error) {
-		data, s.etag, err = a.Bucket().Get(ctx, identityName(cluster))
+		data, s.etag, err = a.Bucket().Get(ctx, objname.Identity(cluster))
 		return err
 	})
 	if errors.Is(err, bucket.ErrNotFound) {
 		return storedIdentity{}, nil
 	}
 	if err != nil {
-		return s, fmt.Errorf("read %s: %w", identityName(cluster), err)
+		return s, fmt.Errorf("read %s: %w", objname.Identity(cluster), err)
 	}
 	if s.Identity, err = head.DecodeIdentity(data); err != nil || s.ID == 0 {
-		return s, fmt.Errorf("%w: %s is damaged", ErrCopy, identityName(cluster))
+		return s, fmt.Errorf("%w: %s is damaged", ErrCopy, objname.Identity(cluster))
 	}
 	return s, nil
 }
@@ -217,7 +235,7 @@ func explainNoIdentity(ctx context.Context, a *archive.Archive, cluster uint64, 
 	}
 	s, err := getIdentity(ctx, a, cluster) // that node may have made it a moment ago
 	if err == nil && s.ID == 0 {
-		err = fmt.Errorf("%w: %s is missing", ErrCopy, identityName(cluster))
+		err = fmt.Errorf("%w: %s is missing", ErrCopy, objname.Identity(cluster))
 	}
 	return s, err
 }
@@ -235,6 +253,9 @@ func putIdentity(ctx context.Context, a *archive.Archive, cluster uint64, next h
 		return err
 	}
 	next.Location, next.Anchor, next.Modified = location(a), anchor, modified.UnixMilli()
+	if next, err = old.completed(ctx, a, next); err != nil {
+		return err
+	}
 	if err := putRecord(ctx, a, cluster, old.withEndpoint(a, next), old); err != nil {
 		return err
 	}
@@ -251,7 +272,7 @@ func putIdentity(ctx context.Context, a *archive.Archive, cluster uint64, next h
 }
 
 func putRecord(ctx context.Context, a *archive.Archive, cluster uint64, next head.Identity, old storedIdentity) error {
-	return putOver(ctx, a, identityName(cluster), next.Encode(), old.etag)
+	return putOver(ctx, a, objname.Identity(cluster), next.Encode(), old.etag)
 }
 
 // putOver replaces the object with that ETag or, if that is empty, makes one. A failed condition may be

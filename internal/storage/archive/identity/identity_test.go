@@ -19,7 +19,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const (
@@ -188,7 +187,7 @@ func TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated(t *tes
 		}
 		nodes.Wait()
 		h.check(errors.Join(failures[:]...))
-		if objects, _ := store.List(t.Context(), ""); ids[0] == 0 || ids != [4]uint64{ids[0], ids[0], ids[0], ids[0]} || len(objects) != 2 {
+		if objects, _ := store.List(t.Context(), objname.IdentityPrefix); ids[0] == 0 || ids != [4]uint64{ids[0], ids[0], ids[0], ids[0]} || len(objects) != 2 {
 			t.Fatalf("they have %x, and left %v", ids, objects)
 		}
 	}
@@ -278,11 +277,3 @@ func TestTurningALinkMakesNoOtherPathTheHome(t *testing.T) {
 }
 
 // The one store is the volume. The path at which the container has it does not exist on the host.
-func TestAContainersVolumeCanBeReadFromItsHost(t *testing.T) {
-	known.Bug(t, "chores-5", "the host is refused")
-	volume, onHost := memory.New(time.Now), t.TempDir()
-	Must(Ensure(t.Context(), openAt(volume, "file://"+t.TempDir()+"/in-the-container"), homeCluster))
-	if err := Vouch(t.Context(), openAt(volume, "file://"+onHost), homeCluster); err != nil {
-		t.Error("the host is refused:", err)
-	}
-}

@@ -138,7 +138,7 @@ func (o *original) checkNoBranch(ctx context.Context, c *adoptee) error {
 		return nil
 	}
 	// An earlier release compared the tips as it closed the identity, and left the head open.
-	closed, err := modified(ctx, o.Archive, identityName(o.head.Cluster))
+	closed, err := modified(ctx, o.Archive, objname.Identity(o.head.Cluster))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // Verify returns an [archive.DamageError] if the record is missing or damaged, or its anchor is missing.
@@ -20,9 +21,9 @@ func Verify(ctx context.Context, a *archive.Archive, cluster uint64) error {
 		case !errors.Is(err, ErrCopy):
 			return err
 		case s.etag == "":
-			return &archive.DamageError{Object: identityName(cluster), Err: bucket.ErrNotFound}
+			return &archive.DamageError{Object: objname.Identity(cluster), Err: bucket.ErrNotFound}
 		case s.ID == 0:
-			return &archive.DamageError{Object: identityName(cluster), Err: codec.ErrCorrupt}
+			return &archive.DamageError{Object: objname.Identity(cluster), Err: codec.ErrCorrupt}
 		}
 		if _, err := modified(ctx, a, s.Anchor); !errors.Is(err, bucket.ErrNotFound) {
 			return err

@@ -27,7 +27,7 @@ func IsNewEndpoint(err error) bool { return errors.Is(err, errNewEndpoint) }
 // No node may: if its link were turned to a copy, it would confirm writes there while others did so at home.
 func readByAnyPath(ctx context.Context, a *archive.Archive, cluster uint64) (storedIdentity, error) {
 	s, err := readIdentity(ctx, a, cluster)
-	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) && s.ID != 0 && sameDirectory(s.Location, location(a)) {
+	if errors.Is(err, ErrCopy) && !errors.Is(err, ErrMoved) && s.ID != 0 && (s.isSameDirectory(a) || sameDirectory(s.Location, location(a))) {
 		err = s.checkAnchor(ctx, a)
 	}
 	return s, err

@@ -36,8 +36,8 @@ const (
 	countersPerEpoch = 1 << 32
 )
 
-// ErrUnread says that a chunk which would be dropped could not be decrypted, so nothing shows that it holds no confirmed write.
-var ErrUnread = errors.New("a chunk that may hold confirmed writes cannot be read, so nothing was changed")
+// ErrUnread says that an object which would be dropped could not be decrypted, so nothing shows that it holds no confirmed write.
+var ErrUnread = errors.New("an object that may hold confirmed writes cannot be read, so nothing was changed")
 
 // Survivors are the best history that a bucket holds without its newest head.
 type Survivors struct {
@@ -89,7 +89,8 @@ func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over
 	if err := b.readChunks(ctx, objects); err != nil {
 		return nil, err
 	}
-	if b.snapshots, err = a.FindSnapshots(ctx, cluster, objects); err != nil {
+	var locked []archive.Orphan
+	if b.snapshots, locked, err = a.FindSnapshots(ctx, cluster, objects); err != nil {
 		return nil, err
 	}
 	if err := b.leadOverHoles(ctx); err != nil {
@@ -101,19 +102,30 @@ func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over
 	if errors.Is(err, ErrBranched) && other.keepInsteadOf(ctx, &b, e, objects) {
 		b, err = other, nil
 	}
+	for _, o := range locked {
+		// Unless what can be read reaches as far, the snapshot may be all that is left of some writes.
+		if name, _ := objname.Parse(o.Object); err != nil || name.Last > b.Last.Index {
+			return &b.Survivors, errors.Join(needsKey(o), err)
+		}
+		b.Unread = append(b.Unread, o)
+	}
 	if err == nil {
 		err = b.checkOrphans()
 	}
 	return &b.Survivors, err
 }
 
-// checkOrphans spares those whose key has been retired. Every chunk that was there by then has been rewritten, so they landed later.
+// checkOrphans spares those whose key has been retired. Every object that was there by then has been rewritten, so they landed later.
 func (r *Survivors) checkOrphans() error {
 	r.Unread = slices.DeleteFunc(r.Unread, func(o archive.Orphan) bool { return r.retiredBy(o.Key) != "" })
 	if len(r.Unread) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: %w: %s needs the key whose id is %v", ErrUnread, crypt.ErrWrongKey, r.Unread[0].Object, r.Unread[0].Key)
+	return fmt.Errorf("%w: %w", ErrUnread, needsKey(r.Unread[0]))
+}
+
+func needsKey(o archive.Orphan) error {
+	return fmt.Errorf("%w: %s needs the key whose id is %v", crypt.ErrWrongKey, o.Object, o.Key)
 }
 
 // retiredBy returns a node whose log is up to date and says that the cluster has given up that key, if there is one.

@@ -64,15 +64,6 @@ func readLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket) (l hea
 	return l, etag, nil
 }
 
-// Verify returns an [archive.DamageError] if the ledger is damaged. A cluster need not have one.
-func Verify(ctx context.Context, a *archive.Archive) error {
-	l, etag, err := readLedger(ctx, a, a.Bucket())
-	if etag != "" && l.Next == 0 { // none is stored before it has a block
-		return &archive.DamageError{Object: objname.Ledger, Err: codec.ErrCorrupt}
-	}
-	return err
-}
-
 // updateLedger changes b's ledger by a conditional put, and starts again if another came first.
 // A put whose reply was lost looks the same, which only leaves a block unused.
 func updateLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket, change func(*head.Ledger) error) error {
@@ -101,6 +92,9 @@ func updateLedger(ctx context.Context, a *archive.Archive, b bucket.Bucket, chan
 func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) (known int64, err error) {
 	err = updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
 		defer func() { known = max(known, l.Next) }()
+		if l.Next == 0 {
+			warnIfLost(ctx, a)
+		}
 		if l.Family == 0 {
 			l.Family = newFamily()
 		}
