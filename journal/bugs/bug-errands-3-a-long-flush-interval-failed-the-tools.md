@@ -13,3 +13,5 @@
 **Test.** `TestALeaderThatRenewsItsHeadHasLongerThanALeaseToFlush` in internal/storage/archive.
 
 `TestTheToolsWaitForALeaderThatFlushesEveryQuarterOfAnHour` shows what is left, and is marked.
+
+**Fixed since.** A node's record has its interval, and a leader gets that long and ten minutes more. The record is read only once the ten minutes have passed. The test now gives its leader such a record, and is no longer marked.

@@ -92,7 +92,8 @@ func TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther(t *te
 	s.must(other.AwaitReady(s.ctx))
 	// It cannot tell this from a copy that runs beside its own bucket, so it joins only once it is restarted.
 	s.must(cluster.Await(s.ctx, "the sleeper to ask for a restart", func(context.Context) error { return mustMention(sleeper.Log(), "restart this node") }))
-	s.must(errors.Join(sleeper.Stop(s.ctx), sleeper.Start(), sleeper.AwaitReady(s.ctx)))
+	_ = sleeper.Stop(s.ctx) // a node that has halted exits with 1
+	s.must(errors.Join(sleeper.Start(), sleeper.AwaitReady(s.ctx)))
 	s.confirmed = kept
 	s.requireAllKept()
 }

@@ -2,6 +2,7 @@ package head
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -32,6 +33,8 @@ type Node struct {
 	DiskBytes int64 `json:"disk_bytes"`
 	// Settings are those that the process asks for, or zero in a record of format 10.
 	Settings Settings `json:"settings,omitzero"`
+	// FlushInterval is the process's --flush-interval, which tells the commands how long to wait for its flush.
+	FlushInterval time.Duration `json:"flush_interval_ns,omitempty"`
 	// Serial grows with each record that this incarnation writes.
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.

@@ -15,7 +15,7 @@ const stampSlack = time.Second
 // headsToPresent is how many heads a reader must see for the last to have been made since it began: one may have been on its way.
 const headsToPresent = 3
 
-// flushPatience is how long a leader that goes on renewing its head gets to flush. No head tells its --flush-interval.
+// flushPatience is how long a leader that goes on renewing its head gets to flush, beyond its --flush-interval.
 const flushPatience = 10 * time.Minute
 
 // A HomeCheck fails unless the bucket, whose head has just been read, is still its cluster's home. See package reach.
@@ -87,8 +87,8 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 			switch {
 			case still > v.Lease:
 				return fmt.Errorf("%w. Start those nodes, or run `cairn recover` if they are gone", short)
-			case waited > flushPatience:
-				return fmt.Errorf("%w. Their leader runs, but has not flushed them in %v: see its log, its clock and its --flush-interval", short, flushPatience)
+			case waited > flushPatience && waited > flushPatience+a.flushInterval(ctx, &v.Head):
+				return fmt.Errorf("%w. Their leader runs, but has not flushed them in %v: see its log, its clock and its --flush-interval", short, waited)
 			case still == 0:
 				a.opts.Logger.Info("waiting for the leader to flush", "revision", v.Tip.Revision)
 			}
@@ -97,6 +97,12 @@ func (a *Archive) await(ctx context.Context, at time.Time, present bool, home Ho
 			return err
 		}
 	}
+}
+
+// flushInterval returns that of h's holder, or 0 if its record does not say.
+func (a *Archive) flushInterval(ctx context.Context, h *head.Head) time.Duration {
+	record, _ := a.ReadNode(ctx, h.Cluster, h.Holder.Name)
+	return record.FlushInterval
 }
 
 // endsWithOwnEntryAfter reports whether h's holder made its last entry after that time, which is by the same clock.
