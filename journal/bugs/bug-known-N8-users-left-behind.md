@@ -19,3 +19,17 @@ That run cannot see a change if the cluster's own users have had as many since.
 **Cost.** Three calls to etcd before the command exits.
 
 **Tests.** `TestASwitchReportsAChangeOfUsersThatItLeftBehind`. `TestEtcdTakesNoChangeOfUsersOnceTheSwitchHasExited` is expected to fail.
+
+**Taking the quorum was tried since,** with [a script](bug-known-N8-taking-the-quorum.sh) and three members of etcd 3.7. Behind the fence it removes two members, and adds one that does not exist.
+
+| etcd answers | behind the fence | without a quorum |
+|---|---|---|
+| a change to users, a linearizable read, a renewal | yes | no |
+| a serializable read, with old data | yes | yes |
+| a new watch, which then stays silent | yes | yes |
+| the list of alarms, which every run of the command needs | yes | no |
+
+It was not built into the command. It leaves old data and silent watches, so etcd must be stopped at once all the same. The last look at the users needs the quorum, so a change that comes between that look and the cut is still left behind in silence.
+A run that is interrupted after the cut could never be finished, since the next could not tell this etcd from one that is merely down. And it takes a user's etcd apart for good.
+
+So this stays an open bug, with no proof. Only stopping etcd's processes ends it, and etcd's API has no call that stops the last one.
