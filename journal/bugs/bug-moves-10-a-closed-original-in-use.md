@@ -28,3 +28,5 @@ A clone of the disk itself keeps all three, and is [X10](bug-known-X10-an-exact-
 
 **Tests.** The marked one has real directories now, in directory_test.go. `TestAnEmptyPlaceCountsOnlyForADirectoryThatHasLeftIt` let a clone in memory stand for a rename, which is the bug.
 It is now `TestAnEmptyPlaceDoesNotShowThatTheOriginalIsGone`, and `TestADirectoryThatWasRenamedIsAdoptedWithoutAnOriginal` checks its other claim with a real rename.
+
+**A closing by v0.3.0** is now noticed too. A read-only node reads the identity as it starts, and does not start at such an original. That release cannot close a bucket of today's format, so one look is enough: `TestAnOriginalThatAnEarlierReleaseClosedIsNotOpenThoughItsHeadIs`.

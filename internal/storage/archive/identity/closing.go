@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,12 +39,16 @@ func putClosing(ctx context.Context, a *archive.Archive, cluster, id uint64, m h
 
 // CheckOpen returns ErrMoved if a, whose head is h, is an original that has been closed. A copy of one is not.
 func CheckOpen(ctx context.Context, a *archive.Archive, h *head.Head) error {
-	if h.Moved == (head.Move{}) {
-		return nil
-	}
 	s, err := getIdentity(ctx, a, h.Cluster)
+	to := cmp.Or(h.Moved.To, s.MovedTo) // an earlier release closed only the identity
+	if to == "" {
+		if errors.Is(err, ErrCopy) { // a damaged identity keeps nobody from reading
+			return nil
+		}
+		return err
+	}
 	if err == nil && s.ID != 0 && (s.Location != location(a) || !s.knows(a) && errors.Is(s.checkAnchor(ctx, a), ErrCopy)) {
 		return nil
 	}
-	return fmt.Errorf("%w to %s", ErrMoved, h.Moved.To)
+	return fmt.Errorf("%w to %s", ErrMoved, to)
 }

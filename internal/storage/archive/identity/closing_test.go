@@ -137,3 +137,20 @@ func TestAnOriginalIsFoundThoughItsPathMustBeEscaped(t *testing.T) {
 		p.requireOnlyHome(t, "file:///copy")
 	}
 }
+
+func TestAnOriginalThatAnEarlierReleaseClosedIsNotOpenThoughItsHeadIs(t *testing.T) {
+	h := newHome(t)
+	a := openAt(h.store, homeURL)
+	open := Must(a.CurrentHead(t.Context())).Head
+	Must(0, CheckOpen(t.Context(), a, &open))
+	data, _, _ := h.store.Get(t.Context(), objname.Identity(homeCluster))
+	record := Must(head.DecodeIdentity(data))
+	record.MovedTo = besideURL
+	Must(h.store.Put(t.Context(), objname.Identity(homeCluster), record.Encode(), bucket.Condition{}))
+	if err := CheckOpen(t.Context(), a, &open); !errors.Is(err, ErrMoved) {
+		t.Error("the original:", err)
+	}
+	if err := CheckOpen(t.Context(), openAt(h.copyTo(h.newStore(), ""), besideURL), &open); err != nil {
+		t.Error("a copy of it:", err)
+	}
+}
