@@ -379,6 +379,7 @@ Each is true of the commits that it names.
 - [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
 - [940](940-old-states-keep-only-keys.md) Old states keep only keys, and a role's change is logged as that change
 - [941](941-expiry-keeps-up.md) Expiry keeps up with grants
+- [925](925-a-backup-that-checks-itself.md) A backup that checks itself
 
 ## Bugs
 

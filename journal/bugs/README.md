@@ -524,8 +524,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader (open)
 - [tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md) While listings are refused, a short pause of the leader stops the cluster (open)
 - [rounds-1](bug-rounds-1-an-old-recover-and-a-new-saved-log.md) 13136ef0's `cairn recover` cannot read a log that a newer node saved
-- [rounds-2](bug-rounds-2-a-backup-reports-on-top-of-damage.md) `cairn backup` reports revisions that rest on a damaged object of its own (open)
-- [rounds-3](bug-rounds-3-a-restore-vouches-for-an-old-backup.md) a restore from a backup of 13136ef0 claims to have all that was reported (open)
+- [rounds-2](bug-rounds-2-a-backup-reports-on-top-of-damage.md) `cairn backup` reports revisions that rest on a damaged object of its own
+- [rounds-3](bug-rounds-3-a-restore-vouches-for-an-old-backup.md) a restore from a backup of 13136ef0 claims to have all that was reported
 - [seeds-1, seeds-2](bug-seeds-1-two-seeds-that-fail.md) Two seeds of the simulation fail
 - [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision
 - [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign`
