@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 
 // Build compiles the cairn command into the module's bin directory, once per
 // process, and returns its path. It has the race detector if the caller has, or $CAIRN_TEST_RACE is set.
+// With $CAIRN_TEST_PREBUILT set, it takes the binary that is there.
 func Build() (string, error) { return buildOnce() }
 
 // SourceDir returns the root of Cairn's module.
@@ -31,27 +33,21 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	dependOnSources(root)
-
-	bin := filepath.Join(root, "bin")
-	if err := os.MkdirAll(bin, 0o755); err != nil {
-		return "", err
-	}
-	// Test packages run at once: one links the binary, the rest find it current.
-	lock, err := os.Open(bin)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", fmt.Errorf("lock %s: %w", bin, err)
-	}
-
-	binary, race := filepath.Join(bin, "cairn"), "-race=false"
+	binary, race := filepath.Join(root, "bin", "cairn"), "-race=false"
 	info, ok := debug.ReadBuildInfo()
 	if os.Getenv("CAIRN_TEST_RACE") != "" || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		binary, race = binary+"-race", "-race"
 	}
+	if os.Getenv("CAIRN_TEST_PREBUILT") != "" {
+		return binary, nil
+	}
+	dependOnSources(root)
+
+	lock, err := lockBinary(binary)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	build := exec.Command("go", "build", race, "-o", binary, "./cmd/cairn")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
@@ -59,6 +55,22 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	return binary, nil
 })
+
+// lockBinary lets one of several test processes link a binary, so that the rest find it current.
+func lockBinary(binary string) (io.Closer, error) {
+	if err := os.MkdirAll(filepath.Dir(binary), 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := os.Create(binary + ".lock")
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("lock %s: %w", binary, err)
+	}
+	return lock, nil
+}
 
 // dependOnSources lists the product's directories. The go command notes what a
 // test looks at, and would otherwise reuse its result after the product changed.

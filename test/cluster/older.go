@@ -37,7 +37,7 @@ var buildOldestOnce = sync.OnceValues(func() (string, error) {
 	return BuildCommit(commit)
 })
 
-// BuildCommit compiles the cairn command as it was at a commit, and returns the binary's path.
+// BuildCommit compiles the cairn command as it was at a commit, unless that has been done, and returns the binary's path.
 func BuildCommit(commit string) (string, error) {
 	root, err := SourceDir()
 	if err != nil {
@@ -46,13 +46,21 @@ func BuildCommit(commit string) (string, error) {
 	if exec.Command("git", "-C", root, "cat-file", "-e", commit).Run() != nil {
 		return "", fmt.Errorf("%w: git's history lacks %s", ErrNoOlderBuild, commit)
 	}
+	binary := filepath.Join(root, "bin", "cairn-"+commit)
+	lock, err := lockBinary(binary)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if _, err := os.Stat(binary); err == nil {
+		return binary, nil
+	}
 	source, err := os.MkdirTemp("", "cairn-"+commit)
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(source)
-	binary := filepath.Join(root, "bin", "cairn-"+commit)
-	const script = `git -C "$1" archive "$2" | tar -x && go build -buildvcs=false -o "$3" ./cmd/cairn`
+	const script = `git -C "$1" archive "$2" | tar -x && go build -buildvcs=false -o "$3.new" ./cmd/cairn && mv "$3.new" "$3"`
 	build := exec.Command("sh", "-c", script, "sh", root, commit, binary)
 	build.Dir = source
 	if output, err := build.CombinedOutput(); err != nil {

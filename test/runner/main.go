@@ -1,0 +1,124 @@
+// Command runner runs the stages that .ci/run lists, side by side. It builds everything first. Then it runs each
+// test as a process, the longest first, as many at once as the machine has room for.
+//
+// journal/910-ci-side-by-side.md has the reasons and the measurements.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	costsFile = ".ci/costs"
+	skipsFile = ".ci/skips"
+	// workDir is emptied by each run, which leaves its logs and its list of results there.
+	workDir = "bin/ci"
+	// binariesDir has a name that the pattern ./... passes over.
+	binariesDir = workDir + "/_binaries"
+)
+
+var (
+	only    = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
+	load    = flag.Float64("load", 0.7, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
+	reserve = flag.Int("reserve", runtime.NumCPU()/16*3, "how many cores the reserved stages get; with 0, the idle, shared and reserved stages take turns")
+	record  = flag.Bool("record", false, "write what each test took to "+costsFile)
+)
+
+var began = time.Now()
+
+func main() {
+	log.SetFlags(0)
+	if into := os.Getenv(collectVariable); into != "" {
+		if err := collect(into, os.Args[1], os.Args[2:]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	if err := run(ctx); errors.Is(err, errFailed) {
+		os.Exit(1)
+	} else if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	rows, err := readRows(os.Stdin, flag.Args())
+	if err != nil {
+		return err
+	}
+	filter, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
+	costs, err := readCosts(costsFile)
+	if err != nil {
+		return err
+	}
+	report, err := newReport(skipsFile)
+	if err != nil {
+		return err
+	}
+	pools, err := newPools(*reserve, *load)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(workDir), os.MkdirAll(binariesDir, 0o755)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(binariesDir)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start := func(p *pool, jobs []*job) {
+		running.Go(func() { p.run(ctx, costs.longestFirst(jobs, p, filter), report.add) })
+		if *reserve == 0 {
+			running.Wait()
+		}
+	}
+	// Work that goes by no clock need not wait for the other builds.
+	for _, group := range [][]*pool{pools[:1], pools[1:]} {
+		jobs, err := prepare(ctx, rows, group)
+		if err != nil {
+			return err
+		}
+		// A node's syncs must not wait behind what the builds wrote.
+		if err := exec.CommandContext(ctx, "sync", "--file-system", workDir).Run(); err != nil {
+			return fmt.Errorf("sync: %w", err)
+		}
+		for _, p := range group {
+			start(p, jobs)
+		}
+	}
+	running.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if *record {
+		if err := costs.update(report.jobs).write(costsFile); err != nil {
+			return err
+		}
+	}
+	return report.conclude()
+}
+
+// say prints a line of progress.
+func say(format string, args ...any) {
+	fmt.Printf("%4.0f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+}

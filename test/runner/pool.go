@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pbnjay/memory"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+)
+
+// A pool is some cores, and the way that jobs are run on them.
+type pool struct {
+	name string
+	// cores and mebibytes are what its running jobs may use together, by their recorded costs.
+	cores, mebibytes float64
+	// wrapper goes before each job's command.
+	wrapper []string
+}
+
+const (
+	// jobsPerCoreMax bounds the jobs that use next to nothing.
+	jobsPerCoreMax = 8
+	// startGap keeps long jobs, which are busiest as their clusters start, from all starting at once.
+	startGap = 100 * time.Millisecond
+)
+
+// newPools returns the idle pool, the shared one and the reserved one.
+func newPools(reserve int, load float64) ([]*pool, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var all []string
+	for core := 0; len(all) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			all = append(all, strconv.Itoa(core))
+		}
+	}
+	if reserve < 0 || reserve >= len(all) || load <= 0 {
+		return nil, fmt.Errorf("-reserve must leave some of the %d cores, and -load must be over 0", len(all))
+	}
+	shared, reserved := all[reserve:], all[:reserve]
+	if reserve == 0 {
+		reserved = all
+	}
+	mebibytes := float64(memory.TotalMemory() >> 20)
+
+	// Linux may share the cores equally among sessions, whatever their processes' priority, so the session gets one too.
+	// That can be refused, at some cost to the other jobs' speed.
+	idle := []string{"chrt", "--idle", "0", "sh", "-c", `echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"`, "idle"}
+	// The shell is the namespace's first process, which gets no signals. All that a job leaves running ends with it.
+	isolated := func(cores []string) []string {
+		wrapper := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
+		if os.Geteuid() != 0 {
+			wrapper = append(wrapper, "--map-root-user")
+		}
+		return append(wrapper, "sh", "-c", `ip link set lo up && "$@"; exit $?`, "isolated")
+	}
+	return []*pool{
+		{"idle", 2 * float64(len(all)), mebibytes / 4, idle},
+		{"shared", load * float64(len(shared)), mebibytes / 2, isolated(shared)},
+		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved)},
+	}, nil
+}
+
+// run starts the jobs in order, each when there is room for it, and returns when all have ended.
+func (p *pool) run(ctx context.Context, jobs []*job, ended func(*job)) {
+	if len(jobs) == 0 {
+		return
+	}
+	say("the %s pool starts %d jobs", p.name, len(jobs))
+	const whole = 1 << 20
+	room := semaphore.NewWeighted(whole)
+	var running sync.WaitGroup
+	for _, j := range jobs {
+		share := int64(whole * min(1, max(j.expected.cores()/p.cores, 1/(jobsPerCoreMax*p.cores), j.expected.mebibytes/p.mebibytes)))
+		if room.Acquire(ctx, share) != nil {
+			break
+		}
+		running.Go(func() {
+			defer room.Release(share)
+			if j.run(ctx, p.wrapper); ctx.Err() == nil {
+				ended(j)
+			}
+		})
+		if j.expected.seconds >= longSeconds {
+			time.Sleep(startGap)
+		}
+	}
+	running.Wait()
+	say("the %s pool is done", p.name)
+}
