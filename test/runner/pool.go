@@ -30,7 +30,11 @@ const (
 	startGap = 100 * time.Millisecond
 )
 
-// newPools returns the idle pool, the shared one and the reserved one.
+// newPools returns these:
+//   - "idle" takes only the time that the others leave. It suits work that goes by no clock.
+//   - "shared" gives each job namespaces of its own, with no network but loopback.
+//   - "reserved" does too, on cores that the shared jobs do not use.
+//   - "online" leaves its few jobs the machine's network.
 func newPools(reserve int, load float64) ([]*pool, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -66,6 +70,7 @@ func newPools(reserve int, load float64) ([]*pool, error) {
 		{"idle", 2 * float64(len(all)), mebibytes / 4, idle},
 		{"shared", load * float64(len(shared)), mebibytes / 2, isolated(shared)},
 		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved)},
+		{"online", 1, mebibytes / 8, []string{"taskset", "--cpu-list", strings.Join(shared, ",")}},
 	}, nil
 }
 
