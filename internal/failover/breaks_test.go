@@ -137,6 +137,9 @@ type caller func(ctx context.Context, conn *grpc.ClientConn, number int64) error
 // Many callers share a connection, so each break finds their streams at many different points.
 // They go on until their kind of stream has been resumed the given number of times.
 func TestEveryKindOfStreamIsExactThroughThousandsOfBreaks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for method, c := range map[string]struct {
 		callers, odds, breaks int

@@ -19,6 +19,9 @@ import (
 
 // These are the tests that depend most on the connection beneath the pool.
 func TestAChannelDoesAsGRPCsClient(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	for name, test := range map[string]func(*testing.T){
 		"breaks":        TestWatchesAreExactThroughBreaksAtRandomMoments,
 		"renewals":      TestEveryRenewalIsAnsweredOnceAndInOrder,

@@ -89,6 +89,9 @@ func TestANodeThatCanBeHeardIsLeftIfItDoesNotAnswer(t *testing.T) {
 
 // With so large a window, the answer to a probe waits for seconds behind the response.
 func TestANodeIsKeptWhileItsResponseFillsASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	r := newCluster(t, etcdapi.Options{}, 7)
 	r.windowBytes = 16 << 20
@@ -103,6 +106,9 @@ func TestANodeIsKeptWhileItsResponseFillsASlowLink(t *testing.T) {
 
 // At this rate the large response would take over a minute, and every other waits behind it.
 func TestANodeThatOnlyTricklesIsLeftWhileAnotherAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	r := newCluster(t, etcdapi.Options{}, 7)
 	r.windowBytes = 16 << 20
@@ -138,6 +144,9 @@ func TestNoProbeIsDueOnceEveryRequestIsAnswered(t *testing.T) {
 }
 
 func TestANodeThatGetsOnlySmallPacketsIsLeftAndNotUsedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	r := boundedRig(t)
 	victim := r.inUse()
 	victim.relay.smallPacketsOnly.Store(true)

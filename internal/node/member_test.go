@@ -85,6 +85,9 @@ func TestAStopIsNotCleanIfTheNodeCouldNotEvenReadItsLog(t *testing.T) {
 }
 
 func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	var ports [2]net.Listener
 	for i := range ports {
 		var err error

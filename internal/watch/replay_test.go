@@ -169,6 +169,9 @@ func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const streamBytes, valueBytes = 16 << 10, 1000
 	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r rig) {
 		stopped, tooLate, reading := r.connect(), r.connect(), r.connect()

@@ -28,6 +28,9 @@ func everywhere(t *testing.T, story func(rig)) {
 }
 
 func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := range *seeds {
 		try := func(name string, matchesMax int) {
 			t.Run(name, func(t *testing.T) {

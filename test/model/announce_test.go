@@ -252,6 +252,9 @@ func TestANoticeSavesATripAndStopsNobodyForGood(t *testing.T) {
 }
 
 func TestEachMistakeInAnnouncementsIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for name, r := range map[string]announceRules{
 		"the record and the read go together, with no notice":   {sendsNone: true},

@@ -24,6 +24,9 @@ func hang(path string, text []byte) (thaw func() bool) {
 }
 
 func TestTheLastCertificateIsUsedWhileItsFileHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	ca := certstest.NewCA(t)
 	own, renewed := ca.Issue("node"), ca.Issue("renewed")

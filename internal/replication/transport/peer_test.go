@@ -329,6 +329,9 @@ func TestANewerProcessReplacesAnOlderThatStillRuns(t *testing.T) {
 }
 
 func TestBlackHoledStreamsAreReplacedEvenWhileTheBucketIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	var d directory
 	var p proxy

@@ -56,6 +56,9 @@ func copyLate(to, from net.Conn, delay time.Duration) {
 }
 
 func TestPeersConnectThoughARoundTripTakesOverTwoSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	var d directory
 	distant := behindDelay(t, 2500*time.Millisecond)

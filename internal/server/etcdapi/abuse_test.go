@@ -160,6 +160,9 @@ func TestAStrangerCannotPileUpRefusals(t *testing.T) {
 }
 
 func TestTheGatewayChargesABodyAsItArrivesAndTimesItOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	f := serve(t)
 	watch := must(http.Post("http://"+f.address+"/v3/watch", "", strings.NewReader(`{"create_request":{"key":"YQ=="}}`)))
@@ -281,6 +284,9 @@ func TestGuessesAtAPasswordDoNotHoldUpItsOwner(t *testing.T) {
 }
 
 func TestAnExpiredTokenBeginsNothingOnAnOpenStream(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	f := serveUsersWith(t, etcdapi.Options{TokenTTL: 3 * time.Second})
 	conn, alice := dialFrom(t, 1, f.address), f.as("alice")

@@ -223,6 +223,9 @@ func TestTheGatewayDropsNoRequestOfAStream(t *testing.T) {
 
 // They share one connection of HTTP/2, which brings 32 KiB a second throughout.
 func TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	f, browser := serve(t), overHTTP2(t)
 	f.watchJSON(t.Context(), browser, "", http.Header{}) // opens the connection

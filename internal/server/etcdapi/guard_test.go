@@ -16,6 +16,9 @@ import (
 
 // This takes twice grpcserver.StallTimeout.
 func TestAStreamThatIsNotReadGivesUpItsMemoryToOneThatIs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	node, ctx := apitest.NewNodeWith(t, watch.Options{QueuedBytes: 64 << 10}), t.Context()
 	_, address := node.Serve(t, node, etcdapi.Options{})

@@ -154,6 +154,9 @@ func signInCrowd(t *testing.T, node *apitest.Node, conn *grpc.ClientConn, users 
 
 // If each took an entry of its own, those would keep the node behind once the stall was over.
 func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Run("one user", func(t *testing.T) { renewManyInAStall(t, 1) })
 	t.Run("a user each", func(t *testing.T) { renewManyInAStall(t, 300) })
 }

@@ -172,6 +172,9 @@ func TestAWatchBeyondTheLimitIsRefusedAndItsStreamGoesOn(t *testing.T) {
 }
 
 func TestResponsesThatAreNotReadCountAsBytesInFlight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	const patience = 20 * time.Second // a read waits for room for as long as a write may take
 	address := serveWith(t, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 4 << 20}})

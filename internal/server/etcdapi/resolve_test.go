@@ -97,6 +97,9 @@ func TestNoUserIsAnsweredFalselyAboutAPlainID(t *testing.T) {
 
 // A node gives the verdict in a log entry to whichever of its calls has that id, so a write may get any of a fence's too.
 func TestNoRefusalPassesForSuccess(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	var refusal atomic.Uint32
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {

@@ -292,6 +292,9 @@ func TestATokenInUseOutlivesARecordThatALeaderWhoseClockIsAheadMadeOfIt(t *testi
 }
 
 func TestATokenStaysEndedThoughItsUserGetsTheSameHashAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	f := serveUsers(t)
 	root, users := f.as("root"), pb.NewAuthClient(f.ActiveConnection())
 	hash := base64.StdEncoding.EncodeToString(f.node.History.Current().Policy().User("bob").Password)

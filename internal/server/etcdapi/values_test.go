@@ -34,6 +34,9 @@ import (
 
 // npm's client repeats any call that is Unavailable, and has no ids.
 func TestOnlyAWriteWithAnIDIsInvitedToAskAgainForItsResponse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
 	n.Put("large", strings.Repeat("o", 1000))
 	n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })

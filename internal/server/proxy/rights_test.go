@@ -182,6 +182,9 @@ func TestAWatchDoesNotPassToANewUserOfTheSameName(t *testing.T) {
 
 // The watch could not be resumed there.
 func TestAWatchWhoseTokenHasEndedDoesNotMoveToAPreferredNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for several seconds")
+	}
 	t.Parallel()
 	var elapsed atomic.Int64
 	node, now := populated(t), func() time.Time { return time.Unix(1e9, elapsed.Load()) }

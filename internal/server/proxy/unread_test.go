@@ -42,6 +42,9 @@ func dialDeaf(t *testing.T, address string) (put func()) {
 }
 
 func TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	node := apitest.NewNode(t)
 	_, direct := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		time.Sleep(500 * time.Millisecond) // so that the writes wait here, and not for a processor

@@ -30,6 +30,9 @@ func wantNilOrBlames(t *testing.T, err error, name string) {
 }
 
 func TestDamageIsNamedAndNeverGivesAWrongAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	l := Busy(t)
 	m := l.Latest.Manifest
 	names := slices.Sorted(maps.Keys(Must(l.Archive.LiveObjects(l.Ctx, m))))

@@ -105,6 +105,9 @@ func TestReadersWhoComeTogetherUndoALargeDeletionOnce(t *testing.T) {
 }
 
 func TestAReaderThatWaitsKeepsNoDifferenceAndHoldsUpNoOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 20})
 		revisions := beforeLargeChange(n, func() { putMany(n); n.Flush() })

@@ -75,6 +75,9 @@ func mustRead(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRang
 }
 
 func TestEveryRetainedRevisionReadsAsItWasWhateverTheBudgets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

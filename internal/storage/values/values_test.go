@@ -302,6 +302,9 @@ func TestSweepKeepsWhatIsKeptOrNewAndReclaimsTheRest(t *testing.T) {
 }
 
 func TestNoValueIsMissedWhileItIsMoved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	c, _ := start(t, Options{Dir: t.TempDir()})
 	put(t, c, 0, 20)

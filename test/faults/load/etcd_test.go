@@ -21,6 +21,9 @@ import (
 // The checker's model is etcd's semantics as we understand them. Etcd itself
 // shows whether we do, so that a violation by Cairn is no false alarm.
 func TestEtcdKeepsEveryPromiseThatIsChecked(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles and runs etcd")
+	}
 	address, ctx := startEtcd(t), clustertest.Context(t)
 	events := clustertest.Client(t, address).Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(1))
 	size := Small
@@ -68,6 +71,9 @@ func dropOvertakenNotices(watches []*record.Watch) {
 // stream can reach a watch that was created after it, and still has all its
 // replay to come. When etcd mends that, this fails, and the excuse above can go.
 func TestEtcdLetsANewWatchOvertakeAProgressNotice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles and runs etcd")
+	}
 	const attempts, backlog = 20, 50
 	address, ctx := startEtcd(t), clustertest.Context(t)
 	client := clustertest.Client(t, address)

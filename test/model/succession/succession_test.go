@@ -329,6 +329,9 @@ var (
 )
 
 func TestHeirsAndBiddersKeepOneHistory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	all := []bounds{oneHeir, twoHeirs, heirAndBid, restart, crash, guest}
 	if *deep {
 		all = append(all,
