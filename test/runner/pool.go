@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pbnjay/memory"
@@ -21,6 +22,8 @@ type pool struct {
 	cores, mebibytes float64
 	// wrapper goes before each job's command.
 	wrapper []string
+	// watched are the cores on which no job starts while they are busier than cores, whatever the costs say.
+	watched []string
 }
 
 const (
@@ -57,7 +60,7 @@ func newPools(reserve int, load float64) ([]*pool, error) {
 
 	// Linux may share the cores equally among sessions, whatever their processes' priority, so the session gets one too.
 	// That can be refused, at some cost to the other jobs' speed.
-	idle := []string{"chrt", "--idle", "0", "sh", "-c", `echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"`, "idle"}
+	idle := []string{"nice", "-n", "19", "chrt", "--idle", "0", "sh", "-c", `echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"`, "idle"}
 	// The shell is the namespace's first process, which gets no signals. All that a job leaves running ends with it.
 	isolated := func(cores []string) []string {
 		wrapper := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
@@ -67,10 +70,10 @@ func newPools(reserve int, load float64) ([]*pool, error) {
 		return append(wrapper, "sh", "-c", `ip link set lo up && "$@"; exit $?`, "isolated")
 	}
 	return []*pool{
-		{"idle", 2 * float64(len(all)), mebibytes / 4, idle},
-		{"shared", load * float64(len(shared)), mebibytes / 2, isolated(shared)},
-		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved)},
-		{"online", 1, mebibytes / 8, []string{"taskset", "--cpu-list", strings.Join(shared, ",")}},
+		{"idle", 2 * float64(len(all)), mebibytes / 4, idle, nil},
+		{"shared", load * float64(len(shared)), mebibytes / 2, isolated(shared), shared},
+		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
+		{"online", 1, mebibytes / 8, []string{"taskset", "--cpu-list", strings.Join(shared, ",")}, nil},
 	}, nil
 }
 
@@ -83,13 +86,21 @@ func (p *pool) run(ctx context.Context, jobs []*job, ended func(*job)) {
 	const whole = 1 << 20
 	room := semaphore.NewWeighted(whole)
 	var running sync.WaitGroup
+	var booked atomic.Int64
+	meter := meter{cores: p.watched}
 	for _, j := range jobs {
 		share := int64(whole * min(1, max(j.expected.cores()/p.cores, 1/(jobsPerCoreMax*p.cores), j.expected.mebibytes/p.mebibytes)))
 		if room.Acquire(ctx, share) != nil {
 			break
 		}
+		// Other programs may keep the machine busy for ever, so some of the room can always be had.
+		for booked.Load() > whole/4 && meter.busy() > p.cores {
+			time.Sleep(meterInterval)
+		}
+		booked.Add(share)
 		running.Go(func() {
 			defer room.Release(share)
+			defer booked.Add(-share)
 			if j.run(ctx, p.wrapper); ctx.Err() == nil {
 				ended(j)
 			}

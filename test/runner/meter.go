@@ -1,0 +1,43 @@
+package main
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// meterInterval is long enough for the kernel's ticks of 10 ms to give a fair reading.
+const meterInterval = 250 * time.Millisecond
+
+// A meter tells how busy some cores are, leaving out work of low priority.
+type meter struct {
+	cores []string
+
+	at          time.Time
+	coreSeconds float64 // that had been used by then
+	reading     float64
+}
+
+// busy returns how many of the cores were in use between the last two readings, or 0 if the kernel does not say.
+func (m *meter) busy() float64 {
+	if time.Since(m.at) < meterInterval {
+		return m.reading
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return 0
+	}
+	var used float64
+	for _, core := range m.cores {
+		number, _ := strconv.ParseInt(core, 10, 64)
+		c := stat.CPU[number]
+		used += c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	}
+	m.at, m.coreSeconds, m.reading = time.Now(), used, (used-m.coreSeconds)/time.Since(m.at).Seconds()
+	return m.reading
+}
