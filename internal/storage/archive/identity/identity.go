@@ -112,20 +112,27 @@ func Mend(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	if err != nil {
 		return err
 	}
-	return Complete(ctx, a, cluster, id)
+	return s.complete(ctx, a, cluster, id)
 }
 
 // Complete adds to a sound identity what an earlier release left out, and notes its anchor's file again if that has changed, as by chown.
 func Complete(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
 	s, err := readIdentity(ctx, a, cluster)
-	if err != nil || s.ID != id || s.HasLedger && s.File == fileOf(a, s.Anchor) {
+	if err != nil {
 		return err
+	}
+	return s.complete(ctx, a, cluster, id)
+}
+
+func (s *storedIdentity) complete(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
+	if s.ID != id || s.HasLedger && s.File == fileOf(a, s.Anchor) {
+		return nil
 	}
 	next, err := s.completed(ctx, a, s.Identity)
 	if err != nil {
 		return err
 	}
-	return putRecord(ctx, a, cluster, next, s)
+	return putRecord(ctx, a, cluster, next, *s)
 }
 
 // completed returns next, which is to be put in place of s, with its anchor's file and a ledger. It replaces no ledger that was lost, since that would hide the loss.
