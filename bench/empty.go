@@ -35,6 +35,7 @@ type empty struct {
 	options
 	keys, behind, rounds int
 	calm                 time.Duration
+	keepDisk             bool
 }
 
 func emptyCommand() *cobra.Command {
@@ -46,6 +47,7 @@ func emptyCommand() *cobra.Command {
 	f.IntVar(&e.keys, "keys", 0, "play so many heartbeats of 100 to 600 bytes, in place of the fleet")
 	f.IntVar(&e.behind, "behind", 0, "first write as fast as possible, until so many entries follow the newest snapshot")
 	f.IntVar(&e.rounds, "rounds", 3, "how often a node is emptied")
+	f.BoolVar(&e.keepDisk, "keep-disk", false, "only kill the node, and so time a restart on a warm disk")
 	f.DurationVar(&e.calm, "calm", 5*time.Second, "how long the load is measured beforehand")
 	return cmd
 }
@@ -132,10 +134,12 @@ func (e *empty) round(ctx context.Context, s *system.System, g *load.Generator, 
 	}
 	node := c.Nodes()[(leader+1)%len(c.Nodes())]
 	node.Kill()
-	if err := node.WipeDisk(); err != nil {
-		return err
+	if !e.keepDisk {
+		if err := node.WipeDisk(); err != nil {
+			return err
+		}
 	}
-	log.Printf("  starting %s on an empty disk", node)
+	log.Printf("  starting %s", node)
 	usage, err := s.Measure(ctx, func() (err error) {
 		record, err = g.Run(e.rate, func(ctx context.Context) error {
 			h, err := c.Head(ctx)

@@ -15,15 +15,19 @@ import (
 // checkpointFileBytes is about the memory that one file of the checkpoint takes while it is read.
 const checkpointFileBytes = 8 * mib
 
-// openCheckpoint begins to load the state that an earlier process left, while the bucket is being checked.
-func (p *deps) openCheckpoint(key *crypt.Key, local wal.Contents, flushed entry.Position) {
-	p.checkpoint = checkpoint.New(checkpoint.Options{
+func (p *deps) checkpointOptions(key *crypt.Key) checkpoint.Options {
+	return checkpoint.Options{
 		FS: wal.OS, DataDir: p.DataDir, Key: key, Seed: uint64(p.Protocol.Self.Incarnation),
 		BatchBytes: p.budget.trailBytes, HoldBytes: p.budget.heldBytes,
 		Parallelism: min(4*runtime.GOMAXPROCS(0), int(p.budget.transferBytes/checkpointFileBytes)),
 		DiskTimeout: cacheTimeout, Logger: p.logger,
-	}, local)
-	p.checkpoint.Preload(flushed)
+	}
+}
+
+// preloadCheckpoint begins to load the state that an earlier process left.
+func (p *deps) preloadCheckpoint() *checkpoint.Preload {
+	key, _ := wal.KeyOf(wal.OS, p.DataDir, p.keys) // opening the log meets any error again
+	return checkpoint.StartPreload(p.checkpointOptions(key), readMark(p.DataDir).Tip.Index)
 }
 
 // keepCheckpoint writes the checkpoint until ctx ends. A disk that hangs does not keep the node from stopping.

@@ -27,7 +27,7 @@ func (p *process) openCheckpoint(local wal.Contents) {
 		p.checkpoint = checkpoint.New(checkpoint.Options{
 			FS: p.node.disk, DataDir: dataDir, Logger: w.logger(p.node.name),
 			BatchBytes: 4 << 10, HoldBytes: hold, FileBytes: 256, WorkMin: pick[int64](p.node.luck.checkpoints, 2_000, 20_000),
-		}, local)
+		}, local, nil)
 	}
 }
 

@@ -50,7 +50,7 @@ func BenchmarkRestart(b *testing.B) {
 		}
 	}
 	o := Options{FS: wal.OS, DataDir: b.TempDir(), HoldBytes: math.MaxInt64, WorkMin: math.MaxInt32, Parallelism: 4 * runtime.GOMAXPROCS(0)}
-	k, began := New(o, wal.Contents{Base: f.state.Position()}), time.Now()
+	k, began := New(o, wal.Contents{Base: f.state.Position()}, nil), time.Now()
 	for k.Step(began, f) {
 	}
 	baseTook, baseBytes, changes := time.Since(began), k.DiskBytes(), *benchKeys/trailShare
@@ -70,7 +70,7 @@ func BenchmarkRestart(b *testing.B) {
 		b.StopTimer()
 		runtime.GC()
 		b.StartTimer()
-		if state := New(o, wal.Contents{Base: tip}).candidate(b.Context(), head.Manifest{Tip: tip}); state.Position() != tip {
+		if state := New(o, wal.Contents{Base: tip}, nil).candidate(b.Context(), head.Manifest{Tip: tip}); state.Position() != tip {
 			b.Fatal("it has reached", state.Position())
 		}
 	}

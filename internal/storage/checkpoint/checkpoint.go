@@ -11,7 +11,7 @@
 //  3. Files are numbered by their line, which is a trail without a gap. A gap or a doubt begins the
 //     next line, and the older files go once that has a base which the bucket has reached.
 //
-// With a Parallelism of 1 and no DiskTimeout, only Run and Preload start a goroutine, so a simulation can call the rest.
+// With a Parallelism of 1 and no DiskTimeout, only Run and StartPreload start a goroutine, so a simulation can call the rest.
 package checkpoint
 
 import (
@@ -64,19 +64,19 @@ type Keeper struct {
 	options Options
 	folder  folder
 	tail    tail
-	preload *preload // until Restore has taken it
+	preload *Preload // until Restore has taken it
 	writer           // is Step's
 
 	listed sync.Once
 	files  atomic.Pointer[[]file] // in order. After the first listing only Step changes them, and never in place
 }
 
-// New returns the keeper for a log that has just been opened. It does no I/O.
-func New(o Options, log wal.Contents) *Keeper {
+// New returns the keeper for a log that has just been opened. It does no I/O. preload may be nil.
+func New(o Options, log wal.Contents, preload *Preload) *Keeper {
 	o.FileBytes, o.WorkMin = cmp.Or(o.FileBytes, defaultFileBytes), cmp.Or(o.WorkMin, defaultWorkMin)
 	o.Parallelism = max(o.Parallelism, 1)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	k := &Keeper{options: o, folder: folder{o.FS, filepath.Join(o.DataDir, Dir), o.Key, &wait.Disk{Timeout: o.DiskTimeout}}}
+	k := &Keeper{options: o, preload: preload, folder: folder{o.FS, filepath.Join(o.DataDir, Dir), o.Key, &wait.Disk{Timeout: o.DiskTimeout}}}
 	k.files.Store(new([]file))
 	k.tail.holdBytes = o.HoldBytes
 	k.tail.restart(log.Base)

@@ -238,8 +238,8 @@ func TestARestoreDoesWithoutADiskThatHangs(t *testing.T) {
 		r.settle(5)
 		found, back := r.open(), make(chan struct{})
 		defer close(back)
-		k := New(Options{FS: hungFS{r.disk, back}, DataDir: dataDir, DiskTimeout: time.Second}, found)
-		k.Preload(r.Latest.Tip)
+		o := Options{FS: hungFS{r.disk, back}, DataDir: dataDir, DiskTimeout: time.Second}
+		k := New(o, found, StartPreload(o, r.Flushed()))
 		began := time.Now()
 		state, v, err := k.Restore(r.Ctx, r.Reader(), r.Latest.Manifest, nil)
 		r.must(err)
@@ -259,7 +259,7 @@ func TestAnEncryptedCheckpointShowsNoKeyAndNeedsItsDirectorysKey(t *testing.T) {
 		if shown != (keys == nil) || !r.restart() {
 			t.Errorf("encrypted: %v; the files show the key: %v", keys != nil, shown)
 		}
-		other := New(Options{FS: r.disk, DataDir: dataDir, Key: archivetest.Must(crypt.Load(crypttest.File(t, "b"))).NewKey()}, r.open())
+		other := New(Options{FS: r.disk, DataDir: dataDir, Key: archivetest.Must(crypt.Load(crypttest.File(t, "b"))).NewKey()}, r.open(), nil)
 		if other.candidate(r.Ctx, r.Latest.Manifest) != nil {
 			t.Error("another key reads it")
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 // runBytesMin is the shortest run that is applied before the trail has ended. Each takes a pass over the keys.
@@ -28,24 +29,33 @@ type loaded struct {
 	err   error // why it goes no further, if a file is at fault
 }
 
-type preload struct {
+// A Preload reads the files while a starting node opens its log and checks its bucket.
+type Preload struct {
 	cancel context.CancelFunc
 	result chan loaded
 }
 
-// Preload begins what Restore would, up to a tip that an earlier process saw, while the node checks its bucket.
-// It must come before any other call. Restore or Discard must follow.
-func (k *Keeper) Preload(tip entry.Position) {
+// StartPreload loads as far as a tip that an earlier process saw. It writes nothing, and so needs no lock.
+func StartPreload(o Options, tip entry.Index) *Preload {
 	ctx, cancel := context.WithCancel(context.Background())
-	p, tail := &preload{cancel, make(chan loaded, 1)}, k.tail.settle([]entry.Position{tip})
-	k.preload = p
-	go func() { p.result <- k.load(ctx, loaded{}, k.known(), tail, tip.Index) }()
+	p, k := &Preload{cancel, make(chan loaded, 1)}, New(o, wal.Contents{}, nil)
+	go func() { p.result <- k.load(ctx, loaded{}, k.known(), stretch{}, tip) }()
+	return p
+}
+
+// Stop ends p early.
+func (p *Preload) Stop() { p.cancel() }
+
+// take returns what p has loaded, which it then keeps no more.
+func (p *Preload) take(ctx context.Context) loaded {
+	defer context.AfterFunc(ctx, p.cancel)()
+	return <-p.result
 }
 
 // Discard is for a process that does not restore after all, and so has checked no file.
 func (k *Keeper) Discard() {
 	if k.preload != nil {
-		k.preload.cancel()
+		k.preload.Stop()
 		k.preload = nil
 	}
 	k.tail.doubt()
@@ -77,9 +87,8 @@ func (k *Keeper) candidate(ctx context.Context, m head.Manifest) *store.State {
 	// In this order, an entry that moves to the trail meanwhile is seen twice, and is not missed.
 	began, tail, files := time.Now(), k.tail.settle(flushed), k.known()
 	var l loaded
-	if p := k.preload; p != nil {
-		defer context.AfterFunc(ctx, p.cancel)()
-		if l, k.preload = <-p.result, nil; l.state != nil && l.state.Position().Index > m.Tip.Index {
+	if k.preload != nil {
+		if l, k.preload = k.preload.take(ctx), nil; l.state != nil && l.state.Position().Index > m.Tip.Index {
 			l = loaded{}
 		}
 	}
@@ -109,7 +118,7 @@ func (l loaded) joins(files []file, tail stretch) bool {
 
 // load takes l as far as the files and the settled entries of the tail lead, but not past limit.
 func (k *Keeper) load(ctx context.Context, l loaded, files []file, tail stretch, limit entry.Index) loaded {
-	if l.err != nil {
+	if l.err != nil && l.state == nil {
 		return l
 	}
 	r := loader{folder: k.folder, loaded: l, limit: limit}
@@ -122,8 +131,10 @@ func (k *Keeper) load(ctx context.Context, l loaded, files []file, tail stretch,
 		r.run = store.NewShortRun(l.state.Position())
 	}
 	r.from = r.run.Last().Index
-	plan = append(plan, trailAfter(files, r.base, r.from, limit)...)
-	r.err = ordered.Run(ctx, ordered.Limits{Items: k.options.Parallelism}, plan, nil, r.read, r.use)
+	if r.err == nil {
+		plan = append(plan, trailAfter(files, r.base, r.from, limit)...)
+		r.err = ordered.Run(ctx, ordered.Limits{Items: k.options.Parallelism}, plan, nil, r.read, r.use)
+	}
 	if r.state == nil {
 		return r.loaded
 	}
@@ -195,9 +206,9 @@ func (r *loader) begin(files []file) (plan []file, err error) {
 }
 
 // read may run beside other calls, and so reads only what begin has set.
-func (r *loader) read(_ context.Context, f file) (p piece, err error) {
-	if p.file = f; f.kind == metaFile {
-		return p, nil
+func (r *loader) read(ctx context.Context, f file) (p piece, err error) {
+	if p.file = f; f.kind == metaFile || ctx.Err() != nil {
+		return p, ctx.Err()
 	}
 	data, err := r.folder.read(f)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,7 +83,7 @@ func (r *rig) open() wal.Contents {
 	r.keeper = New(Options{
 		FS: r.disk, DataDir: dataDir, Key: log.Key(), Parallelism: 4,
 		BatchBytes: batchBytes, HoldBytes: holdBytes, FileBytes: 500, WorkMin: 10 * fileWork,
-	}, found)
+	}, found, nil)
 	return found
 }
 
@@ -91,11 +92,11 @@ func (r *rig) restart() (alone bool) {
 	r.T.Helper()
 	found := r.open()
 	if r.Random.IntN(2) == 0 {
-		r.keeper.Preload(r.States[r.Random.IntN(int(r.Flushed())+1)].Position())
+		r.keeper.preload = StartPreload(r.keeper.options, entry.Index(r.Random.IntN(int(r.Flushed())+5)))
 	}
-	alone = true
+	var readObject atomic.Bool
 	r.Bucket.Intercept(func(_, name string) error {
-		alone = alone && name == "head"
+		readObject.CompareAndSwap(false, name != "head")
 		return nil
 	})
 	defer r.Bucket.Intercept(nil)
@@ -107,7 +108,7 @@ func (r *rig) restart() (alone bool) {
 		r.must(r.keeper.Hold(r.log).Replace(v.Tip, nil))
 	}
 	r.logged, r.restored = v.Tip.Index, true
-	return alone
+	return !readObject.Load()
 }
 
 func (r *rig) must(err error) {

@@ -138,11 +138,12 @@ func (t *tail) settle(flushed []entry.Position) stretch {
 	return t.copyThrough(t.last())
 }
 
-// held returns the settled entries if they come to bytesMin, and otherwise none.
-func (t *tail) held(bytesMin int64) stretch {
+// held returns the settled entries if they come to bytesMin, and otherwise none. It also returns them if some are
+// not flushed. Those are in the backlog, whose limits count on the log's being trimmed of them.
+func (t *tail) held(bytesMin int64, flushed entry.Index) stretch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.heldBytes() < bytesMin {
+	if t.heldBytes() < bytesMin && t.settled <= flushed {
 		return t.copyThrough(t.after.Index)
 	}
 	return t.copyThrough(t.settled)

@@ -23,11 +23,12 @@ const (
 	// restInterval follows a failure.
 	restInterval = time.Minute
 
-	// A base is due once the trail has about one part in trailShare of its work. So a
-	// change costs the writing of four keys, and a restart replays for as long as it loads.
-	trailShare = 4
-	// bytesPerWork makes long keys and large effects count.
-	bytesPerWork = 256
+	// A base is due once the trail has about one part in trailShare of its work. A restart then replays for no longer than it loads.
+	trailShare = 6
+	// summaryBytesPerWork makes long keys and large effects count in a trail.
+	summaryBytesPerWork = 256
+	// baseBytesPerWork counts the bytes that a base puts on the disk, so that one of many small values is written less often.
+	baseBytesPerWork = 64
 	// metaBytesPerWork is about one remembered request.
 	metaBytesPerWork = 32
 	// A trail with trailOverrun times the work at which a base is due is given up. That takes an outage of the
@@ -119,7 +120,7 @@ func (k *Keeper) step(now time.Time, n Node) error {
 	if !now.Before(k.batchAt) {
 		bytesMin = 0
 	}
-	held := k.tail.held(bytesMin)
+	held := k.tail.held(bytesMin, n.Flushed())
 	k.chooseLine(held.gaps)
 	if len(held.entries) > 0 {
 		k.batchAt = now.Add(batchInterval)
@@ -161,7 +162,7 @@ func (k *Keeper) extendTrail(n Node, held stretch) error {
 			bytes += len(rest[f.count].Summary())
 			f.work += int64(max(1, len(rest[f.count].Changes)))
 		}
-		f.work += fileWork + int64(bytes/bytesPerWork)
+		f.work += fileWork + int64(bytes/summaryBytesPerWork)
 		if err := k.add(n, f, archive.PackSummaries(f.label(0), after, rest[:f.count])); err != nil {
 			return err
 		}
@@ -202,10 +203,11 @@ func (k *Keeper) extendDraft(now time.Time, n Node) error {
 	}
 	f := file{kind: keysFile, line: k.line, at: d.position.Index, count: d.parts}
 	if len(d.keys) > 0 {
-		keys, bytes := takeKeys(d.keys, k.options.FileBytes)
-		f.work, d.keys, d.parts = int64(len(keys)+bytes/bytesPerWork), d.keys[len(keys):], d.parts+1
-		defer clear(keys)
-		return k.add(n, f, archive.PackKeys(f.label(d.position.Checksum), keys))
+		keys := takeKeys(d.keys, k.options.FileBytes)
+		sections := archive.PackKeys(f.label(d.position.Checksum), keys)
+		f.work, d.keys, d.parts = int64(len(keys)+len(sections)/baseBytesPerWork), d.keys[len(keys):], d.parts+1
+		clear(keys)
+		return k.add(n, f, sections)
 	}
 	f.kind, f.work = metaFile, int64(len(d.meta)/metaBytesPerWork)
 	if err := k.add(n, f, archive.PackBytes(f.label(0), append(entry.AppendPosition(nil, d.position), d.meta...))); err != nil {
@@ -218,17 +220,18 @@ func (k *Keeper) extendDraft(now time.Time, n Node) error {
 }
 
 // takeKeys returns the first keys that come to about bytesMax, and at least one.
-func takeKeys(keys []*entry.KeyValue, bytesMax int) (_ []*entry.KeyValue, bytes int) {
+func takeKeys(keys []*entry.KeyValue, bytesMax int) []*entry.KeyValue {
 	const versionBytes = 24
+	var bytes int
 	for i, kv := range keys {
 		if bytes += len(kv.Key) + versionBytes; !kv.Value.Large() {
 			bytes += kv.Value.Len()
 		}
 		if bytes >= bytesMax {
-			return keys[:i+1], bytes
+			return keys[:i+1]
 		}
 	}
-	return keys, bytes
+	return keys
 }
 
 func (k *Keeper) add(n Node, f file, sections []byte) error {
