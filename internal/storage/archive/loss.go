@@ -39,19 +39,23 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	if err != nil || v.Counter == 0 {
 		return v, err
 	}
-	e, err := a.GatherEvidence(ctx, v.Cluster)
-	if err != nil {
+	var (
+		e Evidence
+		c head.Chunk
+	)
+	reads := []func(context.Context) error{func(ctx context.Context) (err error) { e, err = a.GatherEvidence(ctx, v.Cluster); return err }}
+	if v.Counter > 1 { // a backup makes up a first head for each of its stretches, beside the later ones' chunks
+		reads = append(reads, func(ctx context.Context) (err error) {
+			c, err = a.successorsChunk(ctx, &v.Head, []entry.Index{0, 1})
+			return err
+		})
+	}
+	if _, err := collect(ctx, a, reads, func(ctx context.Context, read func(context.Context) error) (any, error) { return nil, read(ctx) }); err != nil {
 		return head.Version{}, err
 	}
 	stored := e.Marks()
-	if v.Counter > 1 { // a backup makes up a first head for each of its stretches, beside the later ones' chunks
-		c, err := a.successorsChunk(ctx, &v.Head, []entry.Index{0, 1})
-		if err != nil {
-			return head.Version{}, err
-		}
-		if c.Last.Index != 0 { // no head may ever have named it, so the mark has no index
-			stored = append(stored, StoredMark{head.Mark{Cluster: v.Cluster, Epoch: c.Last.Epoch, Tip: entry.Position{Revision: c.Last.Revision}}, objname.Chunk(c)})
-		}
+	if c.Last.Index != 0 { // no head may ever have named it, so the mark has no index
+		stored = append(stored, StoredMark{head.Mark{Cluster: v.Cluster, Epoch: c.Last.Epoch, Tip: entry.Position{Revision: c.Last.Revision}}, objname.Chunk(c)})
 	}
 	if v, err = a.CurrentHead(ctx); err != nil {
 		return v, err
