@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
@@ -97,7 +98,7 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 
 // findOtherCopy is one attempt of awaitOtherCopy.
 func (m *member) findOtherCopy(ctx context.Context) error {
-	if m.history.Current() == nil && !m.diskMayHaveValues() {
+	if m.history.Current() == nil && !m.diskMayHaveData() {
 		return m.bucketLacks()
 	}
 	switch m.askWhoStays(ctx) {
@@ -126,11 +127,16 @@ func (m *member) askWhoStays(ctx context.Context) holding {
 	return (*calls)(m).bestHolding(ctx, at)
 }
 
-// diskMayHaveValues is for a node that has yet to restore. It has no keys, but an earlier process may have left it a last copy.
-func (p *deps) diskMayHaveValues() bool {
-	var files []os.DirEntry
+// diskMayHaveData is for a node that has yet to restore. An earlier process may have left it a last copy of keys or values.
+func (p *deps) diskMayHaveData() bool {
+	var found int
 	disk := wait.Disk{Timeout: cacheTimeout}
-	return !disk.Try(func() { files, _ = os.ReadDir(filepath.Join(p.DataDir, "values")) }) || len(files) > 0
+	return !disk.Try(func() {
+		for _, folder := range []string{"values", checkpoint.Dir} {
+			files, _ := os.ReadDir(filepath.Join(p.DataDir, folder))
+			found += len(files)
+		}
+	}) || found > 0
 }
 
 // readWholeBucket returns nil once it has read all that holds the present state. That takes as long as it takes:

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -216,4 +217,25 @@ func TestACheckpointThatRotsHangsOrIsAnotherClustersCostsNoAnswer(t *testing.T) 
 	q.killAll()
 	q.expire()
 	q.startAll()
+}
+
+func TestANodeThatIsStoppedAsItStartsDoesNotExitCleanlyWithTheOnlyCheckpoint(t *testing.T) {
+	q := beginQuiet(t, forgetful...)
+	q.put(40, "a", "b", "c") // so that no disk has a cache of values
+	holder := q.follower()
+	q.must(holder.Stop(q.patience()))
+	q.killAll()
+	q.expire()
+	q.must(q.cluster.Emulator().SetClient(q.patience(), holder.Name, emulator.Settings{Latency: emulator.Exactly(200 * time.Millisecond)}))
+	earlier := len(holder.Log())
+	q.must(holder.Start())
+	q.must(cluster.Await(q.patience(), "it to start", func(context.Context) error {
+		if !strings.Contains(holder.Log()[earlier:], "dividing the memory") {
+			return errors.New("it has not")
+		}
+		return nil
+	}))
+	if holder.Stop(q.patience()) == nil {
+		t.Error("it has exited with 0, though the bucket has lost the keys that its disk has")
+	}
 }
