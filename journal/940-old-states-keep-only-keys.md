@@ -19,7 +19,7 @@ visited every user, and each change copied a 128th of all users or roles.
 | Strip the old states whenever enough such entries have come | It allocates a state for each write that it strips, and misses the lease trees that a write of a key copies. Not built. |
 | **Keep a `store.KeySet`: the revision and the key table, by value** | Chosen. The case cannot arise, for any present or future part of a state. |
 
-A write copies about 100 bytes into a deque where it appended a pointer, and the state itself now dies young. A read of an old revision allocates a state around the keys.
+A write copies about 100 bytes into a deque where it appended a pointer, and the state itself now dies young. Applying and publishing one write took 2.06 µs for 1.94 (means of three), and allocated 79 bytes more. A read of an old revision allocates a state around the keys.
 With 200 leases replaced between two revisions an old state kept 30,323 bytes, and with 200 permissions 702,442. Each now keeps under 4,096
 (`TestOldStatesKeepNothingOfEntriesThatChangeNoKey`). The finder's renewals peak at 274 MiB, with a level heap of 77 MB.
 

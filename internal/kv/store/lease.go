@@ -69,9 +69,9 @@ func (t *leaseTable) countKeys(id int64) int { return t.byID.get(id).keys.len() 
 func (t *leaseTable) size(id int64) entrySize { return t.byID.get(id).size }
 
 // A leaseGrowth is what some changes to keys do to each lease.
-type leaseGrowth map[int64]growth
+type leaseGrowth map[int64]leaseChange
 
-type growth struct {
+type leaseChange struct {
 	size  entrySize
 	moves []keyMove
 }

@@ -188,6 +188,9 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		s.bytes += keyValueBytes(current) - keyValueBytes(old)
 		s.resident += residentBytes(current) - residentBytes(old)
 		s.memory += memoryBytes(current) - memoryBytes(old)
+		if len(growth) == 0 && old != nil && old.Lease != 0 && current == nil {
+			growth[old.Lease] = leaseChange{moves: make([]keyMove, 0, len(edits))} // it may be a whole lease's keys
+		}
 		growth.add(old, current)
 		if old != nil && current == nil {
 			s.deleted.add(old.Key, revision)
