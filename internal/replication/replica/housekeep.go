@@ -19,7 +19,7 @@ const (
 	// expiriesPerGrant is more than one, so that the arrears shrink.
 	expiriesPerGrant = 2
 	// stagedEntryBytes is about what the state after an expiry keeps alive until the next entry commits.
-	stagedEntryBytes = 8 << 10
+	stagedEntryBytes = 4 << 10
 	// inFlightMin is how many entries may wait to commit however small the node.
 	inFlightMin = 64
 	// queueDelayMax is how long those entries may queue at slow followers. Clients' writes commit behind them.
