@@ -25,6 +25,12 @@ The second step was a wrong guess: it took the copying for the cost. The profile
 took about four cache misses on each cold level. The trie takes one. In a benchmark an expiry went from 19 µs and 6,705 bytes to 14 µs and 4,575, of which the key's own deletion is a large part.
 Followers that only just kept up with the leader were probably what delayed the other client, since a write is answered once its own node has applied it.
 
+With the final build, three runs took 1.7, 1.7 and 1.5 s, and the other client's p99 was 55 to 80 ms. The finder's 6,000 grants a second leave an abandoned lease 0.5 s late, which is its margin.
+Offered 25,000 grants and as many puts, more than three cores take, it was at most 1.7 s late, and that did not grow.
+
+**Without voters the target is missed.** A commit then takes about 0.7 s, and the 100,000 took 3.4 s: 5.9 s with a window half as large. The window is what the memory of uncommitted states allows.
+At 8,000 grants a second on 512 MiB nodes an abandoned lease was 2.0 to 2.6 s late, and the peak was 454 MiB.
+
 ## Not kept
 
 - **Several leases without keys in one entry.** It was built, in ten lines. It does nothing for leases that have keys, and the simulation holds that an entry ends one lease.
