@@ -199,6 +199,8 @@ type Proposal struct {
 	Caller auth.Caller
 	// NoClientID says that ID, if any, is a node's own. No other request can come under it, so its receipt needs no sight.
 	NoClientID bool
+	// SpareLease, unless it is 0, is the id that a grant takes if its command's is in use. Each copy may have another.
+	SpareLease int64
 }
 
 // A Digest tells the copies of a request from another user's request under the same id. It is a hash
@@ -231,16 +233,20 @@ const (
 	proposalHasCaller
 	proposalHasDigest
 	proposalNoClientID
+	proposalHasSpare
 )
 
 // Append appends p's encoding, which runs to the end of whatever contains it.
 func (p Proposal) Append(b []byte) []byte {
 	hasCaller := p.Caller != auth.Caller{}
 	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest) |
-		flag(p.NoClientID, proposalNoClientID)
+		flag(p.NoClientID, proposalNoClientID) | flag(p.SpareLease != 0, proposalHasSpare)
 	b = appendRequestID(append(b, flags), p.ID)
 	if p.Digest != 0 {
 		b = binary.AppendUvarint(b, uint64(p.Digest))
+	}
+	if p.SpareLease != 0 {
+		b = appendInt(b, p.SpareLease)
 	}
 	if hasCaller {
 		b = p.Caller.Append(b)
@@ -252,12 +258,15 @@ func (p Proposal) Append(b []byte) []byte {
 func DecodeProposal(b []byte) (p Proposal, err error) {
 	r := codec.NewReader(b)
 	flags := r.Byte()
-	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest|proposalNoClientID) != 0 {
+	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest|proposalNoClientID|proposalHasSpare) != 0 {
 		r.Fail("unknown flags")
 	}
 	p.Repeat, p.NoClientID, p.ID = flags&proposalRepeat != 0, flags&proposalNoClientID != 0, readRequestID(&r)
 	if flags&proposalHasDigest != 0 {
 		p.Digest = Digest(r.Uvarint())
+	}
+	if flags&proposalHasSpare != 0 {
+		p.SpareLease = readInt(&r)
 	}
 	if flags&proposalHasCaller != 0 {
 		p.Caller = auth.ReadCaller(&r)

@@ -96,7 +96,7 @@ func (ds *Deadlines) Decide(newest, committed *State, quota Quota, operands *Ope
 	switch {
 	case v.Refusal != Accepted:
 	case c.Kind == KindGrant && body != nil:
-		ds.activate(newest, Lease{ID: c.Lease, TTL: max(c.TTL, LeaseTTLMin)}, c.Margin)
+		ds.activate(newest, Lease{ID: newest.leaseFor(&p), TTL: max(c.TTL, LeaseTTLMin)}, c.Margin)
 	case c.Kind == KindClock:
 		v.Leases = []LeaseResult{ds.timeLeft(newest, committed, c.Lease)}
 		v.Clock += ds.ClockMayGain

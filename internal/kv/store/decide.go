@@ -76,6 +76,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		}
 	}
 
+	p.Command.Lease = s.leaseFor(&p)
 	v, changes := s.evaluate(quota, p.Caller, &p.Command, operands, now, &fx)
 	if v.Refusal == ValuesMissing || v.Refusal == Overtaken {
 		return v, nil

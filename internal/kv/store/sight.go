@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -14,18 +15,36 @@ import (
 // A repeat's response is built from the copy at hand, at the revision that the first copy saw. Anyone can send
 // another request under an old id, so compacted values are shown only to a copy that has the first one's sight.
 // The leader has let that one read just those values. The zero sight shows none.
+//
+// A grant has a sight only if it took its spare lease id, and that id is then the sight.
 type sight [16]byte
 
 // sightOf returns the sight of p under the verdict v. It leaves out the values that p puts, which may be large.
 // It covers the nonce and the revision, so that two requests which were made to share one would serve only once.
 func sightOf(p *Proposal, v Result) sight {
 	c := &p.Command
+	if c.Kind == KindGrant && c.Lease == p.SpareLease {
+		return sightOfSpare(c.Lease)
+	}
 	if c.Kind != KindTxn || v.Refusal != Accepted || p.NoClientID || ShowsNoValues(c.Txn, v) {
 		return sight{}
 	}
 	b := appendInt(append(make([]byte, 0, 256), p.ID.Nonce[:]...), v.Revision)
 	sum := sha256.Sum256(appendShown(b, branch(c.Txn, v.Succeeded)))
 	return sight(sum[:len(sight{})])
+}
+
+func sightOfSpare(lease int64) (s sight) {
+	binary.LittleEndian.PutUint64(s[:], uint64(lease))
+	return s
+}
+
+// spare returns the lease id that sightOfSpare has put in s, or 0.
+func (s sight) spare() int64 {
+	if lease := int64(binary.LittleEndian.Uint64(s[:])); s == sightOfSpare(lease) {
+		return lease
+	}
+	return 0
 }
 
 // appendShown appends all of ops that decides which stored keys and values their responses have.

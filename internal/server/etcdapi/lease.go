@@ -29,14 +29,19 @@ func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (
 	if err != nil {
 		return nil, err
 	}
-	v, err := s.submitFor(ctx, p)
-	return s.grantResponse(ctx, r, &p, began, v, err)
+	w := &write{Proposal: p}
+	v, err := s.allowAndCarryOut(ctx, w)
+	return s.grantResponse(ctx, r, &w.Proposal, began, v, err)
 }
 
 func grantProposal(ctx context.Context, r *pb.LeaseGrantRequest) (store.Proposal, error) {
 	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: leaseMargin.Milliseconds()})
-	if r.ID == 0 {
-		p.Command.Lease = chooseLeaseID(p.ID)
+	switch {
+	case r.ID != 0:
+	case p.ID.IsZero():
+		p.Command.Lease = leaseIDFrom(rand.Uint64())
+	default: // the same for every copy, so that its receipt seldom has to keep it
+		p.Command.Lease, p.SpareLease = leaseIDFrom(xxhash.Sum64(p.ID.Nonce[:])), leaseIDFrom(rand.Uint64())
 	}
 	return p, err
 }
@@ -47,7 +52,12 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.LeaseGrantResponse{Header: s.header(v.RevisionAfter()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}
+	lease, known := s.history.Current().LeaseGranted(p)
+	if !known {
+		return nil, withoutResponse(v, store.TooOld)
+	}
+	p.Command.Lease = lease
+	response := &pb.LeaseGrantResponse{Header: s.header(v.RevisionAfter()), ID: lease, TTL: max(r.TTL, store.LeaseTTLMin)}
 	if !p.Repeat && secondsLate(began, leaseMargin) == 0 {
 		return response, nil
 	}
@@ -91,14 +101,7 @@ func (s *Server) grantHasEnded(p *store.Proposal) (ended, known bool) {
 	return false, false
 }
 
-// chooseLeaseID returns a positive id, the same for every copy of one request.
-func chooseLeaseID(request store.RequestID) int64 {
-	bits := rand.Uint64()
-	if !request.IsZero() {
-		bits = xxhash.Sum64(request.Nonce[:])
-	}
-	return max(int64(bits>>1), 1)
-}
+func leaseIDFrom(bits uint64) int64 { return max(int64(bits>>1), 1) }
 
 func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	return s.revokeResponse(s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID}))
