@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/balancer"
 
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
-	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -50,7 +49,7 @@ func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, reques
 	if a.done = done; a.id != "" {
 		r.writes.Add(1)
 	}
-	if !a.call.Start(withTicket(ctx), conn, extension.Addressed(method), request, tag) {
+	if !a.call.Start(withTicket(ctx), conn, method, request, tag) {
 		a.finish(context.Canceled)
 		return false
 	}

@@ -35,6 +35,7 @@ type attempt struct {
 	avoid     *node                 // failed the copy before
 	method    string                // as its caller names it
 	sole      bool                  // it is a write's only copy, and so needs a ticket
+	sendings  atomic.Int32          // more than one if an interceptor below ours repeats it
 	picked    atomic.Pointer[node]  // stays nil if the copy was never sent
 	floor     atomic.Pointer[floor] // is set once picked is, as is pool
 	pool      atomic.Pointer[pool]
@@ -77,7 +78,9 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 		if !n.usable() || n.link.behindTooLong(now) {
 			continue
 		}
-		k.labels[n] = metadata.Pairs(extension.AddresseeKey, extension.Addressee{Home: k.cluster, Recovered: p.recovered, Member: n.member}.String())
+		to := extension.Addressee{Home: k.cluster, Recovered: p.recovered, Member: n.member}
+		// gRPC drops the encoding from metadata, and takes it from addressedEncoding. A Channel sends it.
+		k.labels[n] = metadata.Pairs(extension.AddresseeKey, to.String(), "grpc-encoding", extension.Encoding)
 		if k.subs[n] = n.sub; newest != nil && n.member == newest.Leader {
 			k.leader = n
 		}
@@ -148,6 +151,9 @@ func ticketFor(ctx context.Context) string {
 		return ""
 	}
 	book := a.picked.Load().book.Load()
+	if a.sendings.Load() > 1 { // so it is no longer the sole copy
+		return extension.Ticket{Book: book.name}.String() // which no node takes
+	}
 	return extension.Ticket{Book: book.name, Serial: book.used.Add(1)}.String()
 }
 
@@ -179,6 +185,7 @@ func (k *picker) pick(ctx context.Context) (balancer.PickResult, error) {
 		n = k.nodeFor(ctx, a.avoid)
 	}
 	a.picked.Store(n)
+	a.sendings.Add(1)
 	a.pool.Store(k.pool)
 	a.floor.Store(k.affinityOf(ctx).floor())
 	n.calls.Add(1)
@@ -192,6 +199,9 @@ func (k *picker) pick(ctx context.Context) (balancer.PickResult, error) {
 	return balancer.PickResult{SubConn: k.subs[n], Metadata: k.labels[n], Done: func(done balancer.DoneInfo) {
 		n.calls.Add(-1)
 		a.countIn(nil)
+		if !done.BytesSent {
+			a.sendings.Add(-1)
+		}
 		if renews {
 			n.traffic.renewers.Delete(a)
 		}

@@ -134,7 +134,7 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	case !desc.ClientStreams:
 		s.position = new(startPosition)
 	default:
-		return streamer(ctx, desc, conn, extension.Addressed(method), options...)
+		return streamer(ctx, desc, conn, method, options...)
 	}
 	if s.outlet, _ = ctx.Value(outletKey{}).(Outlet); s.outlet != nil {
 		options = append(slices.Clip(options), grpcclient.WithShortcut{Shortcut: shortcut{s}})
@@ -149,10 +149,10 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 		if p, ok := s.position.(*watchPosition); ok && p.nextID > 0 {
 			ctx = metadata.AppendToOutgoingContext(ctx, extension.NextWatchIDKey, strconv.FormatInt(p.nextID, 10))
 		}
-		return streamer(ctx, desc, conn, extension.Addressed(method), options...)
+		return streamer(ctx, desc, conn, method, options...)
 	}
 	s.openOther = func(ctx context.Context, desc *grpc.StreamDesc, method string) (grpc.ClientStream, error) {
-		return streamer(ctx, desc, conn, extension.Addressed(method))
+		return streamer(ctx, desc, conn, method)
 	}
 	var err error
 	if s.current, err = s.open(); err != nil {

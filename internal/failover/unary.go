@@ -50,7 +50,7 @@ type Invoker func(ctx context.Context, method string, request, reply any) error
 
 func (r *Retrier) interceptUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	once := func(ctx context.Context, method string, request, reply any) error {
-		if err := invoker(ctx, extension.Addressed(method), request, reply, conn, options...); err != nil {
+		if err := invoker(ctx, method, request, reply, conn, options...); err != nil {
 			return explainStranger(err)
 		}
 		return acceptReply(ctx, request, reply)
@@ -83,10 +83,28 @@ func (r *Retrier) noteRevision(ctx context.Context, method string, revision int6
 	if revision <= 0 || strings.HasPrefix(method, requestid.AuthPrefix) { // anyone may sign in
 		return
 	}
-	if !isOld {
-		r.seenBy(ctx).Store(&seenRevision{revision, began})
+	if isOld {
+		began = time.Time{} // so it does not show how recent the revision is
 	}
+	raise(r.seenBy(ctx), seenRevision{revision, began})
 	r.accepted.add(TokenOf(ctx))
+}
+
+// raise adds a sighting to those before it. The revision never goes back, since a node
+// refuses a Campaign whose id is older than the value that it would replace.
+func raise(seen *atomic.Pointer[seenRevision], next seenRevision) {
+	for {
+		last := seen.Load()
+		if last != nil {
+			next.revision = max(next.revision, last.revision)
+			if last.at.After(next.at) {
+				next.at = last.at
+			}
+		}
+		if seen.CompareAndSwap(last, &next) {
+			return
+		}
+	}
 }
 
 // repeating returns an Invoker for calls that are safe to repeat.
@@ -397,7 +415,11 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 	if err := ask(ctx, pb.Maintenance_Status_FullMethodName, &pb.StatusRequest{}, response); err != nil {
 		return "", err
 	}
-	return idSince(response.GetHeader().GetRevision()), nil
+	since := response.GetHeader().GetRevision()
+	if seen := r.seenBy(ctx).Load(); seen != nil { // the node that answered may be behind
+		since = max(since, seen.revision)
+	}
+	return idSince(since), nil
 }
 
 // recentRevision returns one that will do for a new id of ctx's caller, if it has seen one.

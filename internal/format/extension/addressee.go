@@ -50,16 +50,18 @@ func (v *View) SharesHistoryWith(a Addressee) bool {
 	return a.Home != 0 && (a.Home == v.Identity || a.Home == v.Cluster) && v.Recovered >= a.Recovered && !v.ReadOnly
 }
 
-// addressedPrefix goes before the service's name in a call that has an Addressee. Any server that
-// would ignore the Addressee, as etcd does, then knows no such method, and cannot serve the call.
-const addressedPrefix = "/cairn.addressed."
+// Encoding is the grpc-encoding of a call that has an Addressee. It leaves messages as they are. Any server
+// that would ignore the Addressee, as etcd does, knows no such encoding, and so refuses the call.
+const Encoding = "cairn-addressed"
 
-// Addressed returns the path under which to call a method with an Addressee.
-func Addressed(method string) string { return addressedPrefix + strings.TrimPrefix(method, "/") }
-
-// MetStranger reports whether err is from a server that does not know addressed calls.
+// MetStranger reports whether err is from a server that does not know Encoding, or the call's service.
+// A node says "unknown method" of whatever it does not serve.
 func MetStranger(err error) bool {
-	return status.Code(err) == codes.Unimplemented && strings.Contains(status.Convert(err).Message(), addressedPrefix[1:])
+	if status.Code(err) != codes.Unimplemented {
+		return false
+	}
+	text := status.Convert(err).Message()
+	return strings.Contains(text, Encoding) || strings.HasPrefix(text, "unknown service ")
 }
 
 // TicketKey is the metadata that has the Ticket of a write's sole copy.

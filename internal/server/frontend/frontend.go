@@ -66,7 +66,7 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 	s.warnings.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteHTTP1, ConnState: trackHTTP1}
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
-		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError, Alias: extension.Addressed,
+		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError, PlainEncoding: extension.Encoding,
 		Vet:   s.vetMessage,
 		Unary: s.Intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),

@@ -64,7 +64,8 @@ type Call struct {
 	inbox      []*buffer
 	inboxSpace [1]*buffer
 	halfClosed bool
-	compressed bool  // its headers name an encoding
+	compressed bool  // its headers name an encoding that is not served
+	plain      bool  // they name the server's PlainEncoding
 	prepaid    bool  // see Options.Prepaid
 	idle       bool  // RecvMsg waits, and for no message in particular
 	bodyLeft   int64 // of its content-length; negative if it has none

@@ -42,7 +42,8 @@ type request struct {
 	timeout    time.Duration // negative if there is none
 	fields     incoming.Fields
 	cost       int64 // of the metadata
-	compressed bool  // it names an encoding
+	compressed bool  // it names an encoding that is not served
+	plain      bool  // it names the server's PlainEncoding
 	bodyBytes  int64 // negative if it does not say
 	forbidden  bool  // by HTTP/2, which wants its stream reset
 }
@@ -70,7 +71,9 @@ func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed err
 				r.userAgent = h.Value
 			}
 		case "grpc-encoding": // is refused with the first message that uses it
-			r.compressed = h.Value != "" && h.Value != "identity"
+			named := h.Value != "" && h.Value != "identity"
+			r.plain = named && h.Value == c.server.options.PlainEncoding
+			r.compressed = named && !r.plain
 		case "content-type":
 			rest, ok := strings.CutPrefix(h.Value, contentType)
 			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && verb == http.MethodPost
@@ -158,11 +161,11 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	if r.forbidden {
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeProtocol}
 	}
-	call.compressed, call.bodyLeft = r.compressed, r.bodyBytes
+	call.compressed, call.plain, call.bodyLeft = r.compressed, r.plain, r.bodyBytes
 	call.userAgent, call.fields, call.inbox = r.userAgent, r.fields, call.inboxSpace[:0]
 	switch {
 	case r.isGRPC:
-		call.method = c.server.methodAt(r.path)
+		call.method = c.server.methods[r.path]
 	case c.server.options.HTTP != nil:
 		var badPath error
 		call.exchange, badPath = newExchange(call, f)
@@ -173,7 +176,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	if call.method == nil {
-		call.writeStatus(cmp.Or(err, c.server.unknownMethod(r.path)))
+		call.writeStatus(cmp.Or(err, status.Errorf(codes.Unimplemented, "unknown method %s", r.path)))
 		return nil
 	}
 	if call.countStart(); err == nil {

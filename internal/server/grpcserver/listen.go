@@ -26,7 +26,7 @@ func (c *Call) offer(data []byte) (rest []byte) {
 	if c.listener == nil || !c.idle || len(c.inbox) > 0 || c.prefixed > 0 || c.refusal != nil {
 		return data
 	}
-	for rest = data; len(rest) >= prefixBytes && rest[0] == 0; {
+	for rest = data; len(rest) >= prefixBytes && c.isPlain(rest[0]); {
 		end := prefixBytes + int(binary.BigEndian.Uint32(rest[1:]))
 		if end > len(rest) || !c.listener.Take(rest[prefixBytes:end]) {
 			break

@@ -102,7 +102,7 @@ func (c *Call) beginMessage(arrived int) error {
 	switch {
 	case c.prefix[0] == 1 && c.compressed:
 		return status.Error(codes.Unimplemented, "compressed messages are not supported")
-	case c.prefix[0] != 0:
+	case !c.isPlain(c.prefix[0]):
 		return status.Errorf(codes.Internal, "a message's compressed flag is %d, which its grpc-encoding does not explain", c.prefix[0])
 	case size > o.MessageBytesMax: // clients know this error by gRPC's words
 		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, o.MessageBytesMax)
@@ -121,6 +121,9 @@ func (c *Call) beginMessage(arrived int) error {
 	}
 	return nil
 }
+
+// isPlain reports whether a message with that compressed flag can be decoded as it is.
+func (c *Call) isPlain(flag byte) bool { return flag == 0 || flag == 1 && c.plain }
 
 func cost(size int) int64 { return int64(size + overheadBytes) }
 

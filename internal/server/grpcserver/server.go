@@ -13,7 +13,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,6 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 )
@@ -31,7 +28,7 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All are required but HTTP, LongHeaders, Prepaid, Alias, and Vet if no account is anonymous.
+// Options configures a Server. All are required but HTTP, LongHeaders, Prepaid, PlainEncoding, and Vet if no account is anonymous.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
@@ -45,8 +42,8 @@ type Options struct {
 	Vet    func(_ context.Context, announcedBytes int) error
 	Unary  grpc.UnaryServerInterceptor
 	Stream grpc.StreamServerInterceptor
-	// Alias returns a second path for a method. Alias("/") must be a prefix of all such paths.
-	Alias func(path string) string
+	// PlainEncoding names a grpc-encoding that leaves messages as they are.
+	PlainEncoding string
 	// HTTP, if not nil, serves the requests that are not gRPC.
 	HTTP http.Handler
 	// LongHeaders is called, with a connection's context, as headers of several frames begin to
@@ -60,8 +57,7 @@ type Options struct {
 type Server struct {
 	options Options
 	methods map[string]*method // by path
-	aliases map[string]*method
-	begin   func([]*Call) // see Prompt
+	begin   func([]*Call)      // see Prompt
 	screen  Screen
 	born    time.Time
 
@@ -93,7 +89,7 @@ type method struct {
 // NewServer returns a Server with no services.
 func NewServer(o Options) *Server {
 	return &Server{
-		options: o, methods: map[string]*method{}, aliases: map[string]*method{}, work: make(chan *Call), conns: map[*conn]struct{}{},
+		options: o, methods: map[string]*method{}, work: make(chan *Call), conns: map[*conn]struct{}{},
 		strangers: newStrangersLimiter(), yielders: make(chan struct{}, yieldersMax), born: time.Now(),
 	}
 }
@@ -113,27 +109,6 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 			return nil, s.options.Stream(service, c, info, m.Handler)
 		}}
 	}
-	if s.options.Alias != nil {
-		for path, m := range s.methods {
-			s.aliases[s.options.Alias(path)] = m
-		}
-	}
-}
-
-// methodAt returns the method that a path or an alias names, or nil.
-func (s *Server) methodAt(path string) *method {
-	if m := s.aliases[path]; m != nil {
-		return m
-	}
-	return s.methods[path]
-}
-
-// unknownMethod names a method by its own path, so that a client can tell this from a server that knows no aliases.
-func (s *Server) unknownMethod(path string) error {
-	if s.options.Alias != nil {
-		path = strings.Replace(path, s.options.Alias("/"), "/", 1)
-	}
-	return status.Errorf(codes.Unimplemented, "unknown method %s", path)
 }
 
 // ServeConn serves one client, and returns when its socket is closed and its calls
