@@ -32,3 +32,5 @@ etcd ignores `cairn-for` ([edges-1](bugs/bug-edges-1-another-cluster-behind-a-ba
 
 It costs a program's gRPC traces their usual method names, and a balancer that routes by path one more rule. A new client cannot use a node of v0.4.0, and says so.
 Older clients still work with new nodes, without either protection.
+
+The path did not last: it broke users' interceptors and balancers, and [960](960-an-encoding-in-place-of-a-path.md) replaced it with an encoding.

@@ -375,6 +375,8 @@ Each is true of the commits that it names.
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
 - [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
 - [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows
+- [960](960-an-encoding-in-place-of-a-path.md) An encoding in place of a path, and other faults of the new calls
+- [961](961-a-spare-lease-id.md) A spare lease id
 - [945](945-dice-of-their-own.md) Each node, path, request and fault of the simulation has dice of its own
 - [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
 - [940](940-old-states-keep-only-keys.md) Old states keep only keys, and a role's change is logged as that change

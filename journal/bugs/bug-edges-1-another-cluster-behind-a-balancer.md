@@ -15,3 +15,5 @@
 **Tests.** In internal/server/proxy, `TestNoOtherHistoryServesACallThatABalancerTakesToIt` failed before, for package `client` and the proxy. `TestNoEtcdServesACallThatABalancerTakesToIt` is marked.
 
 **Fixed** after v0.4.0: see [931](../931-calls-through-a-balancer.md). There is no rolling upgrade from v0.4.0, so calls that only Cairn knows are now possible. Package `client` and the proxy put `cairn.addressed.` before each service's name, and send a call again if a server does not know that. `TestNoEtcdServesACallThatABalancerTakesToIt` is no longer marked, and now tries the proxy and a watch too.
+
+An encoding has since taken the place of the path: see [960](../960-an-encoding-in-place-of-a-path.md). The test is unchanged.
