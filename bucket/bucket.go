@@ -32,7 +32,7 @@ var (
 var ErrAbandoned = errors.New("abandoned")
 
 // A Bucket holds objects under slash-separated names. Each call is one attempt:
-// retrying is the caller's decision. A call that stops making progress fails by
+// retrying is the caller's decision, though a read that goes silent is sent again beside the first. A call that stops making progress fails by
 // itself, so it needs no deadline. After the store has throttled a name, the next
 // call for it may first wait for a few seconds. A Bucket is safe for concurrent use.
 type Bucket interface {

@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
@@ -28,8 +30,10 @@ import (
 
 // A store implements [remote.API].
 type store struct {
-	container      *container.Client
-	warnOfVersions func()
+	container atomic.Pointer[container.Client]
+	connect   func() (*container.Client, error) // with credentials that it finds anew
+	*remote.Versioning
+	hasDirectories atomic.Bool // a listing has shown that the account has a hierarchical namespace
 }
 
 // Open returns the bucket that a URL of the form azblob://CONTAINER/PREFIX names. It sends no request. The URL's parameters are:
@@ -44,19 +48,28 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket URL: %w", err)
 	}
-	client, err := connect(ctx, l)
+	transport := remote.Client(ctx, nil)
+	s := &store{connect: func() (*container.Client, error) { return connect(l, transport) }, Versioning: &remote.Versioning{Life: ctx}}
+	client, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
-	return remote.New(l, client.URL(), &store{client, remote.WarnOfVersions(ctx)}), nil
+	s.container.Store(client)
+	return remote.New(l, client.URL(), s), nil
+}
+
+func (s *store) Refetch() {
+	if client, err := s.connect(); err == nil {
+		s.container.Store(client)
+	}
 }
 
 var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
 
-func connect(ctx context.Context, l remote.Location) (*container.Client, error) {
+func connect(l remote.Location, transport policy.Transporter) (*container.Client, error) {
 	quiet := policy.TelemetryOptions{Disabled: true}
 	options := &container.ClientOptions{ClientOptions: azcore.ClientOptions{
-		Transport: remote.Client(ctx, nil), Retry: policy.RetryOptions{MaxRetries: -1}, Telemetry: quiet,
+		Transport: transport, Retry: policy.RetryOptions{MaxRetries: -1}, Telemetry: quiet,
 	}}
 	if text := variable("AZURE_STORAGE_CONNECTION_STRING"); text != "" && len(l.Parameters) == 0 {
 		client, err := container.NewClientFromConnectionString(text, l.Bucket, options)
@@ -103,7 +116,7 @@ func explain(source string, err error) error {
 }
 
 func (s *store) Get(ctx context.Context, key string, offset, length int64) (remote.Download, error) {
-	out, err := s.container.NewBlobClient(key).DownloadStream(ctx, &blob.DownloadStreamOptions{Range: blob.HTTPRange{Offset: offset, Count: length}})
+	out, err := s.container.Load().NewBlobClient(key).DownloadStream(ctx, &blob.DownloadStreamOptions{Range: blob.HTTPRange{Offset: offset, Count: length}})
 	if err != nil {
 		return remote.Download{}, translate(err)
 	}
@@ -122,44 +135,52 @@ func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 		conditions.IfMatch = new(azcore.ETag(`"` + cond.ETag + `"`))
 	}
 	sum := md5.Sum(data)
-	out, err := s.container.NewBlockBlobClient(key).Upload(ctx, streaming.NopCloser(bytes.NewReader(data)), &blockblob.UploadOptions{
+	out, err := s.container.Load().NewBlockBlobClient(key).Upload(ctx, streaming.NopCloser(bytes.NewReader(data)), &blockblob.UploadOptions{
 		TransactionalValidation: blob.TransferValidationTypeMD5(sum[:]),
 		AccessConditions:        &blob.AccessConditions{ModifiedAccessConditions: &conditions},
 	})
 	if out.VersionID != nil {
-		s.warnOfVersions()
+		s.SawVersion()
 	}
 	return unquote(out.ETag), translate(err)
 }
 
-func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+func (s *store) List(ctx context.Context, q remote.Query) (page remote.Page, _ error) {
 	// Only its metadata tells a directory from an empty blob, in an account with a hierarchical namespace.
-	options := container.ListBlobsFlatOptions{Prefix: &prefix, Include: container.ListBlobsInclude{Metadata: true}}
-	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
-		pages := s.container.NewListBlobsFlatPager(&options)
-		page, err := pages.NextPage(ctx)
-		if err != nil {
-			return nil, false, translate(err)
+	options := container.ListBlobsFlatOptions{Prefix: &q.Prefix, Include: container.ListBlobsInclude{Metadata: true}}
+	if q.Token != "" {
+		options.Marker = &q.Token
+	}
+	out, err := s.container.Load().NewListBlobsFlatPager(&options).NextPage(ctx)
+	if err != nil {
+		return page, translate(err)
+	}
+	if out.Segment == nil {
+		return page, remote.ErrNoListing
+	}
+	for _, o := range out.Segment.BlobItems {
+		p := o.Properties
+		if o.Name == nil || p == nil || p.ContentLength == nil || p.LastModified == nil {
+			return page, errors.New("the listing lacks a blob's name, size or time")
 		}
-		if page.Segment == nil {
-			return nil, false, remote.ErrNoListing
+		if o.Metadata["hdi_isfolder"] == nil {
+			page.Objects = append(page.Objects, bucket.Object{Name: *o.Name, Bytes: *p.ContentLength, Modified: *p.LastModified, ETag: unquote(p.ETag)})
+		} else {
+			s.hasDirectories.Store(true)
 		}
-		for _, o := range page.Segment.BlobItems {
-			p := o.Properties
-			if o.Name == nil || p == nil || p.ContentLength == nil || p.LastModified == nil {
-				return nil, false, errors.New("the listing lacks a blob's name, size or time")
-			}
-			if o.Metadata["hdi_isfolder"] == nil {
-				list = append(list, bucket.Object{Name: *o.Name, Bytes: *p.ContentLength, Modified: *p.LastModified, ETag: unquote(p.ETag)})
-			}
-		}
-		options.Marker = page.NextMarker
-		return list, pages.More(), nil
-	})
+	}
+	if out.NextMarker != nil {
+		page.Next = *out.NextMarker
+	}
+	return page, nil
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {
-	_, err := s.container.NewBlobClient(key).Delete(ctx, nil)
+	_, err := s.container.Load().NewBlobClient(key).Delete(ctx, nil)
+	// Chunks have many directories, which would stay in every listing. The store refuses to delete one that holds anything.
+	if directory := path.Dir(key); err == nil && directory != "." && s.hasDirectories.Load() {
+		_, _ = s.container.Load().NewBlobClient(directory).Delete(ctx, nil)
+	}
 	return translate(err)
 }
 

@@ -15,6 +15,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"cloud.google.com/go/auth/credentials"
@@ -32,7 +33,8 @@ const defaultEndpoint = "https://storage.googleapis.com"
 // A store implements [remote.API].
 type store struct {
 	bucket  string
-	objects *storage.ObjectsService
+	objects atomic.Pointer[storage.ObjectsService]
+	connect func() (*storage.ObjectsService, error) // with credentials that it finds anew
 }
 
 // Open returns the bucket that a URL of the form gs://BUCKET/PREFIX names. It sends the store no request.
@@ -48,27 +50,43 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 		endpoint = "http://" + endpoint
 	}
 	client := remote.Client(ctx, nil)
+	s := &store{bucket: l.Bucket, connect: func() (*storage.ObjectsService, error) { return connect(ctx, endpoint, *client) }}
+	objects, err := s.connect()
+	if err != nil {
+		return nil, err
+	}
+	s.objects.Store(objects)
+	return remote.New(l, endpoint, s), nil
+}
+
+func connect(ctx context.Context, endpoint string, client http.Client) (*storage.ObjectsService, error) {
 	if strings.HasPrefix(strings.ToLower(endpoint), "https:") {
 		found, err := credentials.DetectDefault(&credentials.DetectOptions{
 			Scopes: []string{storage.DevstorageReadWriteScope}, Client: &http.Client{Timeout: remote.StallTimeout},
 		})
 		if err == nil {
-			err = httptransport.AddAuthorizationMiddleware(client, found)
+			err = httptransport.AddAuthorizationMiddleware(&client, found)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("find Google's credentials, as in GOOGLE_APPLICATION_CREDENTIALS: %w", err)
 		}
 	}
-	service, err := storage.NewService(ctx, option.WithHTTPClient(client), option.WithTelemetryDisabled(),
+	service, err := storage.NewService(ctx, option.WithHTTPClient(&client), option.WithTelemetryDisabled(),
 		option.WithEndpoint(strings.TrimSuffix(strings.TrimRight(endpoint, "/"), "/storage/v1")+"/storage/v1/"))
 	if err != nil {
 		return nil, err
 	}
-	return remote.New(l, endpoint, &store{l.Bucket, service.Objects}), nil
+	return service.Objects, nil
+}
+
+func (s *store) Refetch() {
+	if objects, err := s.connect(); err == nil {
+		s.objects.Store(objects)
+	}
 }
 
 func (s *store) Get(ctx context.Context, key string, offset, length int64) (remote.Download, error) {
-	call := s.objects.Get(s.bucket, key).Context(ctx)
+	call := s.objects.Load().Get(s.bucket, key).Context(ctx)
 	if length > 0 {
 		call.Header().Set("Range", remote.RangeHeader(offset, length))
 	}
@@ -84,7 +102,7 @@ func (s *store) Get(ctx context.Context, key string, offset, length int64) (remo
 
 func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
 	// With no chunks the upload is one request.
-	call := s.objects.Insert(s.bucket, &storage.Object{Name: key, Crc32c: remote.CRC32C(data)}).Context(ctx).Fields("generation").
+	call := s.objects.Load().Insert(s.bucket, &storage.Object{Name: key, Crc32c: remote.CRC32C(data)}).Context(ctx).Fields("generation").
 		Media(bytes.NewReader(data), googleapi.ChunkSize(0), googleapi.ContentType("application/octet-stream"))
 	missing := bucket.ErrNoBucket
 	if cond.ETag != "" {
@@ -103,31 +121,32 @@ func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 	return etag(stored), nil
 }
 
-func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	call := s.objects.List(s.bucket).Prefix(prefix).Fields("kind,nextPageToken,items(name,size,generation,timeCreated)").Context(ctx)
-	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
-		page, err := call.Do()
+func (s *store) List(ctx context.Context, q remote.Query) (page remote.Page, _ error) {
+	call := s.objects.Load().List(s.bucket).Prefix(q.Prefix).Fields("kind,nextPageToken,items(name,size,generation,timeCreated)").Context(ctx)
+	if q.Token != "" {
+		call.PageToken(q.Token)
+	}
+	out, err := call.Do()
+	if err != nil {
+		return page, translate(err, bucket.ErrNoBucket)
+	}
+	if out.Kind != "storage#objects" {
+		return page, remote.ErrNoListing
+	}
+	for _, o := range out.Items {
+		// This is the generation's time. The other one changes with its metadata.
+		created, err := time.Parse(time.RFC3339, o.TimeCreated)
 		if err != nil {
-			return nil, false, translate(err, bucket.ErrNoBucket)
+			return page, err
 		}
-		if page.Kind != "storage#objects" {
-			return nil, false, remote.ErrNoListing
-		}
-		for _, o := range page.Items {
-			// This is the generation's time. The other one changes with its metadata.
-			created, err := time.Parse(time.RFC3339, o.TimeCreated)
-			if err != nil {
-				return nil, false, err
-			}
-			list = append(list, bucket.Object{Name: o.Name, Bytes: int64(o.Size), Modified: created, ETag: etag(o)})
-		}
-		call.PageToken(page.NextPageToken)
-		return list, page.NextPageToken != "", nil
-	})
+		page.Objects = append(page.Objects, bucket.Object{Name: o.Name, Bytes: int64(o.Size), Modified: created, ETag: etag(o)})
+	}
+	page.Next = out.NextPageToken
+	return page, nil
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {
-	return translate(s.objects.Delete(s.bucket, key).Context(ctx).Do(), bucket.ErrNotFound)
+	return translate(s.objects.Load().Delete(s.bucket, key).Context(ctx).Do(), bucket.ErrNotFound)
 }
 
 func etag(o *storage.Object) string {

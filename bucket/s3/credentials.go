@@ -94,6 +94,14 @@ func (r *renewer) usable() bool {
 	return r.current.HasKeys() && (!r.current.Expired() || r.outlive && r.err != nil)
 }
 
+// renewNow starts a renewal, unless one is under way.
+func (r *renewer) renewNow() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due = time.Time{}
+	r.renewIfDue()
+}
+
 // renewIfDue needs mu.
 func (r *renewer) renewIfDue() {
 	if r.renewing == nil && !time.Now().Before(r.due) {

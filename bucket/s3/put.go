@@ -89,7 +89,7 @@ func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 		}
 		s.dialect.learn(f, cond.ETag != "")
 		if version := aws.ToString(out.VersionId); version != "" && version != "null" {
-			s.warnOfVersions()
+			s.SawVersion()
 		}
 		return unquote(out.ETag), nil
 	}

@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path"
-	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -34,9 +32,9 @@ const defaultRegion = "us-east-1"
 // A store implements [remote.API].
 type store struct {
 	location
-	client         *s3.Client
-	dialect        *dialect
-	warnOfVersions func()
+	client  *s3.Client
+	dialect *dialect
+	*remote.Versioning
 }
 
 // Open returns the bucket that a URL of the form s3://BUCKET/PREFIX names. It
@@ -81,7 +79,7 @@ func open(ctx context.Context, url string) (*store, error) {
 		o.HTTPClient = remote.Client(ctx, o.HTTPClient.(*awshttp.BuildableClient).GetTransport())
 		o.Credentials = renewing(ctx, o.Credentials, load)
 	}
-	return &store{l, s3.NewFromConfig(shared, l.configure, bind), newDialect(), remote.WarnOfVersions(ctx)}, nil
+	return &store{l, s3.NewFromConfig(shared, l.configure, bind), newDialect(), &remote.Versioning{Life: ctx}}, nil
 }
 
 func (l location) configure(o *s3.Options) {
@@ -116,33 +114,40 @@ func (s *store) Get(ctx context.Context, key string, offset, length int64) (remo
 	return remote.Download{Body: out.Body, Bytes: out.ContentLength, ETag: unquote(out.ETag), Partial: out.ContentRange != nil}, nil
 }
 
-func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	list, err := s.list(ctx, prefix)
-	// A directory bucket lists only whole directories.
-	if directory, _ := path.Split(prefix); directory != prefix && malformed(err) {
-		list, err = s.list(ctx, directory)
-		list = slices.DeleteFunc(list, func(o bucket.Object) bool { return !strings.HasPrefix(o.Name, prefix) })
+func (s *store) List(ctx context.Context, q remote.Query) (page remote.Page, _ error) {
+	in := &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &q.Prefix}
+	if q.Token != "" {
+		in.ContinuationToken = &q.Token
 	}
-	return list, err
+	if q.Shallow {
+		in.Delimiter = new("/")
+	}
+	out, err := s.client.ListObjectsV2(ctx, in)
+	if err = s.translate(err); malformed(err) && q.Prefix != "" && !strings.HasSuffix(q.Prefix, "/") {
+		return page, fmt.Errorf("%w: %w", remote.ErrWholeFolders, err)
+	} else if err != nil {
+		return page, err
+	}
+	// The SDK takes an empty body, or any XML at all, for the last page of a listing.
+	if out.IsTruncated == nil || *out.IsTruncated && aws.ToString(out.NextContinuationToken) == "" {
+		return page, remote.ErrNoListing
+	}
+	for _, o := range out.Contents {
+		page.Objects = append(page.Objects, bucket.Object{Name: aws.ToString(o.Key), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: unquote(o.ETag)})
+	}
+	for _, folder := range out.CommonPrefixes {
+		page.Folders = append(page.Folders, aws.ToString(folder.Prefix))
+	}
+	if *out.IsTruncated {
+		page.Next = *out.NextContinuationToken
+	}
+	return page, nil
 }
 
-func (s *store) list(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	var token *string
-	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
-		page, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &prefix, ContinuationToken: token})
-		if err != nil {
-			return nil, false, s.translate(err)
-		}
-		// The SDK takes an empty body, or any XML at all, for the last page of a listing.
-		if page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
-			return nil, false, remote.ErrNoListing
-		}
-		for _, o := range page.Contents {
-			list = append(list, bucket.Object{Name: aws.ToString(o.Key), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: unquote(o.ETag)})
-		}
-		token = page.NextContinuationToken
-		return list, *page.IsTruncated, nil
-	})
+func (s *store) Refetch() {
+	if r, ok := s.client.Options().Credentials.(*renewer); ok {
+		r.renewNow()
+	}
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {
@@ -161,6 +166,8 @@ var meanings = map[string]error{
 	"SlowDown":                   bucket.ErrThrottled,
 	"SlowDownRead":               bucket.ErrThrottled,
 	"SlowDownWrite":              bucket.ErrThrottled,
+	"InvalidToken":               bucket.ErrDenied,
+	"TokenRefreshRequired":       bucket.ErrDenied,
 	"ExpiredToken":               bucket.ErrDenied,
 }
 

@@ -14,11 +14,10 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // An API is one store's requests, with whole keys for names. It sends them through a [Client],
@@ -28,9 +27,10 @@ type API interface {
 	Get(ctx context.Context, key string, offset, length int64) (Download, error)
 	// Put has the store refuse bytes that changed on the way, since they may be the only copy of a write.
 	Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (etag string, err error)
-	// List returns all pages, in any order: see [AllPages].
-	List(ctx context.Context, prefix string) ([]bucket.Object, error)
+	List(ctx context.Context, q Query) (Page, error)
 	Delete(ctx context.Context, key string) error
+	// Refetch replaces the credentials from their source, since the store has denied a request. If it cannot, they stay.
+	Refetch()
 }
 
 // A Download is the answer to a get.
@@ -51,51 +51,12 @@ func CRC32C(data []byte) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
 }
 
-// WarnOfVersions returns what to call whenever a put shows that the bucket keeps old versions. It logs once.
-func WarnOfVersions(ctx context.Context) func() {
-	return sync.OnceFunc(func() {
-		bucket.Logger(ctx).Warn("the bucket keeps old versions, and the head gains one every second: expire them after a day. " +
-			"On MinIO, or for a single node, use a bucket without versioning, since puts grow slower with each")
-	})
-}
-
 const (
 	// objectBytesMax is the most that one put can store, so no object of ours is larger.
 	objectBytesMax = 5 << 30
 	// readsMax is how often a get is sent while the store cannot find an object that it lists, and a listing while it cannot find the bucket.
 	readsMax = 3
 )
-
-// A page after the first is asked for up to pageAttemptsMax times, pagePause apart.
-const (
-	pageAttemptsMax = 4
-	pagePause       = 100 * time.Millisecond
-)
-
-// AllPages joins the pages of a listing. After an error, next must ask for the same page again.
-//
-// A long history has hundreds of pages, and only a backend can go on from the middle of them. If one
-// request in a hundred failed and the caller began again each time, few such listings would ever end.
-func AllPages(ctx context.Context, next func() (page []bucket.Object, more bool, err error)) ([]bucket.Object, error) {
-	list, more, err := next()
-	for more && err == nil {
-		var page []bucket.Object
-		for attempt := 1; ; attempt++ {
-			if page, more, err = next(); err == nil || attempt == pageAttemptsMax || wait.Sleep(ctx, pagePause) != nil {
-				break
-			}
-		}
-		list = append(list, page...)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return list, nil
-}
-
-// ErrNoListing is for an answer that an SDK would take for the end of a listing. One that
-// lacks objects lets a node found a cluster over them, and hides a rollback.
-var ErrNoListing = errors.New("the answer says neither that the listing is whole nor where it goes on")
 
 var (
 	// Without an ETag the next put would be unconditional.
@@ -108,11 +69,15 @@ type store struct {
 	server string
 	api    API
 	pace   pacer
+
+	repeats      repeater
+	refetch      refetcher
+	wholeFolders atomic.Bool // the store has shown that it lists nothing less
 }
 
 // New returns the bucket at l. server is the URL to which api sends its requests, or empty if the SDK chooses that.
 func New(l Location, server string, api API) bucket.Bucket {
-	return &store{Location: l, server: server, api: api, pace: pacer{holds: map[lane]*hold{}}}
+	return &store{Location: l, server: server, api: api, pace: pacer{holds: map[lane]*hold{}}, repeats: repeater{usual: map[kind]time.Duration{}}}
 }
 
 // Endpoint is for [bucket.Endpoint].
@@ -152,10 +117,19 @@ func (s *store) GetRange(ctx context.Context, name string, offset, length int64)
 	return data[:min(length, int64(len(data)))], nil
 }
 
-func (s *store) get(ctx context.Context, name string, offset, length int64) (got Download, data []byte, err error) {
+// A fetched is a Download whose body has been read.
+type fetched struct {
+	Download
+	data []byte
+}
+
+func (s *store) get(ctx context.Context, name string, offset, length int64) (_ Download, _ []byte, err error) {
+	var got fetched
 	for range readsMax {
 		err = s.pace.read(ctx, name, func() (err error) {
-			got, err = s.api.Get(ctx, s.Prefix+name, offset, length)
+			got, err = repeat(forCopies(ctx), &s.repeats, kind{operation: "get"}, func(ctx context.Context) (fetched, error) {
+				return s.fetch(ctx, name, offset, length)
+			})
 			return err
 		})
 		if saysMissing(err) {
@@ -165,15 +139,35 @@ func (s *store) get(ctx context.Context, name string, offset, length int64) (got
 			break
 		}
 	}
-	if err != nil {
-		return got, nil, err
+	return got.Download, got.data, err
+}
+
+func (s *store) fetch(ctx context.Context, name string, offset, length int64) (got fetched, err error) {
+	if got.Download, err = s.api.Get(ctx, s.Prefix+name, offset, length); err != nil {
+		return got, err
 	}
 	defer got.Body.Close()
 	if got.Bytes == nil || *got.Bytes < 0 || *got.Bytes > objectBytesMax {
-		return got, nil, errors.New("the answer has no plausible Content-Length")
+		return got, errors.New("the answer has no plausible Content-Length")
 	}
-	data, err = bucket.ReadBody(ctx, got.Body, *got.Bytes)
-	return got, data, err
+	if attemptOf(ctx).isRepeat { // the first copy has the caller's buffer
+		ctx = bucket.WithBuffer(ctx, nil)
+	}
+	got.data, err = bucket.ReadBody(ctx, got.Body, *got.Bytes)
+	return got, err
+}
+
+// write paces a put or a delete, and repeats it if that is allowed.
+func (s *store) write(ctx context.Context, name string, k kind, repeats bool, send func(context.Context) (string, error)) (etag string, err error) {
+	err = s.pace.write(ctx, name, func() (err error) {
+		if repeats {
+			etag, err = repeat(ctx, &s.repeats, k, send)
+		} else {
+			etag, err = send(ctx)
+		}
+		return err
+	})
+	return etag, err
 }
 
 func saysMissing(err error) bool {
@@ -197,9 +191,8 @@ func (s *store) confirmAbsence(ctx context.Context, name string, verdict error) 
 }
 
 func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (etag string, err error) {
-	err = s.pace.write(ctx, name, func() (err error) {
-		etag, err = s.api.Put(ctx, s.Prefix+name, data, cond)
-		return err
+	etag, err = s.write(ctx, name, putKind(len(data)), bucket.AllowsRepeats(ctx) && cond.ETag == "", func(ctx context.Context) (string, error) {
+		return s.api.Put(ctx, s.Prefix+name, data, cond)
 	})
 	switch {
 	case saysMissing(err) && cond.ETag != "":
@@ -224,7 +217,7 @@ func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, 
 	// Callers give up on a bucket that is missing, so the store must say that more than once.
 	for range readsMax {
 		if err = s.pace.read(ctx, prefix, func() (err error) {
-			list, err = s.api.List(ctx, s.Prefix+prefix)
+			list, err = s.listKeys(ctx, s.Prefix+prefix)
 			return err
 		}); !errors.Is(err, bucket.ErrNoBucket) {
 			break
@@ -245,7 +238,9 @@ func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, 
 }
 
 func (s *store) Delete(ctx context.Context, name string) error {
-	err := s.pace.write(ctx, name, func() error { return s.api.Delete(ctx, s.Prefix+name) })
+	_, err := s.write(ctx, name, kind{operation: "delete"}, bucket.AllowsRepeats(ctx), func(ctx context.Context) (string, error) {
+		return "", s.api.Delete(ctx, s.Prefix+name)
+	})
 	if saysMissing(err) {
 		err = s.confirmAbsence(ctx, name, nil)
 	}
@@ -257,6 +252,7 @@ func (s *store) wrap(operation, name string, err error) error {
 		return nil
 	}
 	if errors.Is(err, bucket.ErrDenied) {
+		s.refetch.denied(s.api.Refetch)
 		err = fmt.Errorf("%w. Check the credentials, and that they may get, put, list and delete under the prefix: docs/operate/buckets.md", err)
 	}
 	return fmt.Errorf("%s %s://%s/%s%s: %w", operation, s.Scheme, s.Bucket, s.Prefix, name, err)

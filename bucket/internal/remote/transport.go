@@ -2,10 +2,11 @@ package remote
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -22,6 +23,8 @@ const (
 	// StallTimeout ends a request that has moved no byte for this long, however
 	// large it is and whatever its caller's deadline.
 	StallTimeout = 15 * time.Second
+	// A page of a survey may be silent for so many times as long.
+	surveyTimeouts = 12
 	// What we have written may still be crossing a slow link, in the buffers of the
 	// kernel or of a proxy, where we cannot see it move. So a put may be silent for
 	// one more StallTimeout for each bufferedBytes that it has written, up to
@@ -41,18 +44,33 @@ func Client(life context.Context, pool *http.Transport) *http.Client {
 	if pool == nil {
 		pool = &http.Transport{Proxy: http.ProxyFromEnvironment}
 	}
-	pool.DialContext = (&net.Dialer{Timeout: StallTimeout, Control: limitUnsent}).DialContext
+	pool.DialContext = newDialer().dial
 	pool.MaxIdleConns, pool.MaxIdleConnsPerHost, pool.IdleConnTimeout = idleConnectionsMax, idleConnectionsMax, idleTimeout
 	pool.TLSHandshakeTimeout, pool.DisableCompression = StallTimeout, true
 	// With a connection to each request, one that stalls or is closed by the
 	// guard takes no other with it.
 	pool.Protocols = new(http.Protocols)
 	pool.Protocols.SetHTTP1(true)
-	if pool.TLSClientConfig != nil {
-		pool.TLSClientConfig.NextProtos = nil // a pool that was cloned may still offer HTTP/2
+	if pool.TLSClientConfig == nil {
+		pool.TLSClientConfig = new(tls.Config)
 	}
+	pool.TLSClientConfig.NextProtos = nil // a pool that was cloned may still offer HTTP/2
+	// A takeover opens many connections at once, which then need not check certificates.
+	pool.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+	fresh := pool.Clone()
+	fresh.DisableKeepAlives = true
 	context.AfterFunc(life, pool.CloseIdleConnections)
-	return &http.Client{Transport: transport{pool, StallTimeout}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &http.Client{Transport: transport{pools{pool, fresh}, StallTimeout}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// pools sends a repeat over a new connection, since those that were kept may share the fault of the first copy's.
+type pools struct{ kept, fresh http.RoundTripper }
+
+func (p pools) RoundTrip(request *http.Request) (*http.Response, error) {
+	if a := attemptOf(request.Context()); a != nil && a.isRepeat {
+		return p.fresh.RoundTrip(request)
+	}
+	return p.kept.RoundTrip(request)
 }
 
 // A transport is the last of our code that a request passes through. It enforces
@@ -64,19 +82,29 @@ type transport struct {
 
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, abandon := context.WithCancelCause(request.Context())
+	if bucket.IsSurvey(ctx) {
+		t.stallTimeout *= surveyTimeouts
+	}
+	attempt := attemptOf(ctx)
 	watchdog := time.AfterFunc(t.stallTimeout, func() { abandon(bucket.ErrStalled) })
 	wrote := func(bytes int64) {
+		attempt.moved()
 		watchdog.Reset(t.stallTimeout + t.stallTimeout*time.Duration(min(bytes/bufferedBytes, bufferedTimeoutsMax)))
 	}
+	var body *watchedBody
 	finish := func() {
 		watchdog.Stop()
 		abandon(nil)
+		if body != nil { // another copy may succeed, and the caller then uses the bytes for something else
+			body.cut()
+		}
 	}
 
 	request = request.WithContext(ctx)
 	if request.Method != http.MethodGet {
 		request = t.guarded(request, abandon, wrote)
 	}
+	body, _ = request.Body.(*watchedBody)
 	response, err := t.next.RoundTrip(request)
 	if err != nil {
 		if cause := context.Cause(ctx); cause != nil {
@@ -85,11 +113,15 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		finish()
 		return nil, err
 	}
-	watchdog.Reset(t.stallTimeout)
+	arrived := func(int64) {
+		attempt.moved()
+		watchdog.Reset(t.stallTimeout)
+	}
+	arrived(0)
 	response.Body = &watchedBody{
 		body: response.Body, afterClose: finish,
 		beforeRead: func() error { return nil },
-		afterRead:  func(int64) { watchdog.Reset(t.stallTimeout) },
+		afterRead:  arrived,
 	}
 	return response, nil
 }
@@ -148,11 +180,26 @@ type watchedBody struct {
 	afterRead  func(bytes int64)
 	afterClose func()
 	garble     int64 // if not 0, the offset of a byte to change
+
+	mu    sync.Mutex // is held through each read of body, and guards isCut
+	isCut bool
+}
+
+// cut returns once body will be read no more.
+func (b *watchedBody) cut() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.isCut = true
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	if err := b.beforeRead(); err != nil {
 		return 0, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isCut {
+		return 0, bucket.ErrAbandoned
 	}
 	n, err := b.body.Read(p)
 	if at := b.garble - b.bytes; b.garble != 0 && 0 <= at && at < int64(n) {

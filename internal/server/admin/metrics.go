@@ -145,8 +145,14 @@ func (b meteredBucket) Delete(ctx context.Context, name string) error {
 
 // begin notes a request, and returns what to call when it ends.
 func (o *operation) begin(ctx context.Context) (end func(bytes int, err error)) {
-	began, answers := time.Now(), o.outcomes.begin()
+	began, answers := time.Now(), uint64(0)
+	if !bucket.IsSurvey(ctx) {
+		answers = o.outcomes.begin()
+	}
 	return func(bytes int, err error) {
+		if bucket.IsSurvey(ctx) { // no client waits for it, so only its outcome counts, and not its time
+			answers = o.outcomes.begin()
+		}
 		o.observe(began, bytes, err)
 		if !isAnswer(err) && ctx.Err() != nil {
 			err = context.Canceled // a caller's own deadline is no fault of the store's

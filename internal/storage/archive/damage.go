@@ -228,6 +228,9 @@ func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (
 
 // List is the bucket's, with retries. Chunks come in the order of their entries.
 func (a *Archive) List(ctx context.Context, prefix string) (listed []bucket.Object, err error) {
+	if objname.IsHistory(prefix) && !isHurried(ctx) {
+		ctx = bucket.AsSurvey(ctx)
+	}
 	err = a.Retry(ctx, func() error {
 		listed, err = a.bucket.List(ctx, prefix)
 		return err

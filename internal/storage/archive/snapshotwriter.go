@@ -177,7 +177,7 @@ func (w *snapshotWriter) putSections(ctx context.Context, name string, first, se
 }
 
 func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) error {
-	return w.archive.putObject(ctx, name, object, bucket.Condition{Absent: w.draft.Outline})
+	return w.archive.putObject(bucket.WithRepeats(ctx), name, object, bucket.Condition{Absent: w.draft.Outline})
 }
 
 // owns reports whether w, which may be nil, is at work on an object.

@@ -123,7 +123,7 @@ func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
 func (a *Archive) delete(ctx context.Context, name string) (err error) {
 	began := a.opts.Now()
 	_ = a.Retry(ctx, func() error {
-		if err = a.bucket.Delete(ctx, name); err != nil && a.opts.Now().Sub(began) < deleteRetryTime {
+		if err = a.bucket.Delete(bucket.WithRepeats(ctx), name); err != nil && a.opts.Now().Sub(began) < deleteRetryTime {
 			return err
 		}
 		return nil

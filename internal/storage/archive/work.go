@@ -87,6 +87,11 @@ func withoutRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, noRetriesKey{}, true)
 }
 
+// isHurried reports whether ctx's caller would rather fail than wait minutes for a request.
+func isHurried(ctx context.Context) bool {
+	return ctx.Value(noRetriesKey{}) != nil || ctx.Value(fewStallsKey{}) != nil
+}
+
 // start runs job beside its caller or, with a Parallelism of 1, before it returns.
 func (a *Archive) start(group *sync.WaitGroup, job func()) {
 	if a.opts.Parallelism == 1 {
@@ -113,7 +118,7 @@ func collect[I, R any](ctx context.Context, a *Archive, items []I, work func(con
 }
 
 func (a *Archive) putWithRetries(ctx context.Context, name string, data []byte) error {
-	return a.Retry(ctx, func() error { return a.put(ctx, name, data) })
+	return a.Retry(ctx, func() error { return a.put(bucket.WithRepeats(ctx), name, data) })
 }
 
 // freeList holds memory that is done with, so that gigabytes can pass through it

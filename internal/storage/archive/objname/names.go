@@ -30,6 +30,11 @@ const (
 // the objects of another.
 func Folder(kind string, cluster uint64) string { return fmt.Sprintf("%s%016x/", kind, cluster) }
 
+var historyPattern = regexp.MustCompile(`^(chunks|indexes|snapshots)/[0-9a-f]{16}/$`)
+
+// IsHistory reports whether a prefix is that of all of a cluster's chunks, indexes or snapshots.
+func IsHistory(prefix string) bool { return historyPattern.MatchString(prefix) }
+
 // Node returns the name of a node's record.
 func Node(cluster uint64, node string) string { return Folder(NodesPrefix, cluster) + node }
 
