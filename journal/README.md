@@ -373,6 +373,8 @@ Each is true of the commits that it names.
 
 - [935](935-what-a-repeat-may-see.md) What a repeat may see, and who wrote an entry
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
+- [956](956-no-single-request-or-path.md) No single request or path holds anything up
+- [957](957-chunks-in-folders.md) Chunks lie in a folder for each thousand entries
 - [930](930-what-a-time-means.md) What a time means: commits and the store's clock, beside each stamp
 - [931](931-calls-through-a-balancer.md) Calls through a balancer: tickets, and a path that only Cairn knows
 - [960](960-an-encoding-in-place-of-a-path.md) An encoding in place of a path, and other faults of the new calls
