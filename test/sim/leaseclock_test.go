@@ -124,6 +124,24 @@ func TestAKeyLeaseAgesOnlyForStallsInWhichTheLeaderCouldServe(t *testing.T) {
 	}
 }
 
+// That time is never added to the clock, so a renewal must not allow for it.
+func TestAKeyLeaseThatIsRenewedAsALongCutEndsGainsNoneOfIt(t *testing.T) {
+	for name, outage := range map[string]fault{"in an outage": bucketOutage, "while puts are refused": refusedPuts} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				l, follower := w.quietKeyLease(2*second), w.follower()
+				heal := both(outage(w, nil), w.isolate(w.holder()))
+				w.runFor(8 * second)
+				heal()
+				w.renewFor(follower, l, second)
+				w.runFor(l.ttl + 3*second)
+				w.expect(!l.alive, "the key lease has expired")
+				w.idle = false
+			})
+		})
+	}
+}
+
 // The simulation checks each expiry against all that was promised.
 func TestARenewalDuringAStallOfTheFollowersKeepsItsWholeTTL(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {

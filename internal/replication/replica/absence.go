@@ -28,9 +28,9 @@ func (r *Replica) noteAbsence(missed time.Duration) {
 	if a.began == 0 {
 		a.began, a.headSeenAt = r.now.Instant, r.now.Instant
 	}
-	if a.unseen += missed; r.HeadSeenAt() > a.headSeenAt {
-		// It looks each second, so for the rest of a longer wait the bucket was out.
-		a.seen, a.unseen, a.headSeenAt = a.seen+min(a.unseen, r.BucketTimeout/2), 0, r.HeadSeenAt()
+	// It looks each second, so for the rest of a longer wait the bucket was out.
+	if a.unseen = min(a.unseen+missed, r.BucketTimeout/2); r.HeadSeenAt() > a.headSeenAt {
+		a.seen, a.unseen, a.headSeenAt = a.seen+a.unseen, 0, r.HeadSeenAt()
 	}
 	r.deadlines.ClockMayGain = (a.unseen + a.seen + a.owed).Milliseconds() + 1
 }
@@ -44,6 +44,7 @@ func (r *Replica) settleAbsence() {
 		}
 		// The renewals that have waited at the voters come first.
 		*a = absence{owed: a.owed, payAt: r.now.Instant + r.ProgressTimeout/2}
+		r.deadlines.ClockMayGain = a.owed.Milliseconds() + 1
 	case a.payAt != 0 && r.now.Instant >= a.payAt:
 		r.clock += a.owed
 		*a, r.deadlines.ClockMayGain = absence{}, 0
