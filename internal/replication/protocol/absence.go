@@ -10,7 +10,7 @@ type returns struct{ fromStall, fromElsewhere MonoTime }
 func (l *leader) noteReturn(p *peer, a *Ack) {
 	switch {
 	case l.live(p) || l.hearsVoters() || !l.head.Voters.Contains(p.member):
-	case l.now-p.heardAt <= a.StalledFor+l.ProgressTimeout:
+	case l.now-p.heardAt <= a.StalledFor-p.ack.StalledFor+l.ProgressTimeout:
 		l.returns.fromStall = l.now
 	default:
 		l.returns.fromElsewhere = l.now

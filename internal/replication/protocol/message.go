@@ -93,7 +93,7 @@ type Ack struct {
 	Zone     string
 	At       MonoTime // on its clock, if it may be an heir, or else 0
 
-	StalledFor MonoTime // how long its process has been paused since its last Ack
+	StalledFor MonoTime // how long its process has been paused in all, while it followed this leader
 }
 
 // An AppendReject answers an Append of an epoch that its sender has sealed or passed.
