@@ -62,7 +62,7 @@ type Stamp struct {
 	// Wall is the leader's Unix time. Only the lookup of a time goes by it, and only as far as Timing allows.
 	Wall int64
 	// Clock is the time that the cluster has spent with a leader. It never goes
-	// back and never runs ahead of real time, so key leases expire by it.
+	// back and never runs ahead of real time, so key leases expire by it. After a stall of the followers it may catch up.
 	Clock int64
 	Timing
 }

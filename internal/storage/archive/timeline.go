@@ -19,8 +19,8 @@ import (
 //
 //   - A stamp is believed if the leader's clock agreed with the object store's. If not, either may have been right,
 //     and the entry was made somewhere between the two times. If they were not compared, the stamp says nothing.
-//   - An entry's Clock never runs ahead of real time. So it says how long after an earlier entry, and
-//     before a later one, the entry was made at least. That narrows down the times that are in doubt.
+//   - An entry's Clock says how long after an earlier entry, and before a later one, the entry was made
+//     at least. That narrows down the times that are in doubt. See leastBetween.
 //   - Later entries, or the head, say how long an entry took to commit. See entry.Timing.
 
 const (
@@ -267,15 +267,24 @@ func (t *timeline) date(ctx context.Context, from, to int) ([]dated, error) {
 	}
 	for i := 1; i < len(entries); i++ {
 		if e, before := &entries[i], &entries[i-1]; !believed(e.Stamp) {
-			e.made.from = max(e.made.from, before.made.from+e.Clock-before.Clock)
+			e.made.from = max(e.made.from, before.made.from+leastBetween(before, e))
 		}
 	}
 	for i := len(entries) - 2; i >= 0; i-- {
 		if e, after := &entries[i], &entries[i+1]; !believed(e.Stamp) {
-			e.made.to = min(e.made.to, after.made.to+e.Clock-after.Clock)
+			e.made.to = min(e.made.to, after.made.to-leastBetween(e, after))
 		}
 	}
 	return entries, nil
+}
+
+// leastBetween returns how many milliseconds passed at least from one entry to the next.
+// A Clock outruns real time only as its leader makes up for a stall of the followers, which that leader's stamps show.
+func leastBetween(e, next *dated) int64 {
+	if stamped := next.Wall - e.Wall; e.Epoch == next.Epoch && stamped >= 0 {
+		return min(next.Clock-e.Clock, stamped)
+	}
+	return next.Clock - e.Clock
 }
 
 // decide narrows outer down by the entries. With a refusal it returns those that are in doubt.
@@ -361,7 +370,7 @@ func (t *timeline) explain(ctx context.Context, p *placing, doubted []dated) err
 	case t.setBack > 0:
 		why = fmt.Sprintf("the clocks of the leader and the object store have been set back by %v", time.Duration(t.setBack)*time.Millisecond)
 	case slices.ContainsFunc(doubted, func(e dated) bool { return !e.Skew.Known && e.Index > 0 }):
-		why = "that history has no checked times, as when an earlier release, a recovery or an import wrote it (etcd records no times)"
+		why = "that history has no checked times, as when its leader could not read the object store's clock, or an earlier release, a recovery or an import wrote it (etcd records no times)"
 	}
 	p.refusal = fmt.Errorf("%s %w: it lies between revisions %d and %d, and %s. The leaders' stamps suggest revision %d. Look with `cairn inspect`, and give --revision",
 		time.UnixMilli(t.then).UTC().Format(time.RFC3339Nano), ErrAmbiguous, p.earliest.Revision, p.latest.Revision, why, min(max(guess.Revision, p.earliest.Revision), p.latest.Revision))

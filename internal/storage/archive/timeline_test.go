@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 )
@@ -100,6 +102,30 @@ func TestAStoreWhoseClockIsWrongIsNotBelievedEither(t *testing.T) {
 		l.Run(30, 3)
 		wantRefusal(l, busy, truth, "differed by up to 11s")
 		wantRevisionAt(l, quiet, want)
+	}
+}
+
+// The key leases' clock stands still while the followers are paused, and then makes up for that between two entries.
+func TestAClusterClockThatCatchesUpMovesNoWriteInTime(t *testing.T) {
+	for _, skew := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+		l := NewLeader(t, Small, Policy{})
+		l.StoreSkew = skew
+		l.TakeOver()
+		l.Now, l.Stood = l.Now.Add(time.Minute), 3*time.Second
+		l.Put("in the pause", 10)
+		l.Now, l.Stood = l.Now.Add(time.Minute), 0
+		l.Put("after it", 10)
+		l.Flush()
+		for _, at := range []time.Time{l.Now.Add(-time.Minute), l.Now} {
+			l.Now = l.Now.Add(time.Minute)
+			l.Run(2, 3)
+			for _, then := range []time.Time{at.Add(-1500 * time.Millisecond), at.Add(time.Second)} {
+				truth := l.States[slices.IndexFunc(l.States, func(s *store.State) bool { return s.Stamp().Time().After(then) })-1].Revision()
+				if least, most, refusal := revisionsAt(l, then); truth < least || most < truth {
+					t.Errorf("with a store that is %v ahead, it gave %d to %d for %d: %v", skew, least, most, truth, refusal)
+				}
+			}
+		}
 	}
 }
 
