@@ -15,7 +15,7 @@ const (
 	storeClockInterval = 10 * time.Minute
 	// storeClockGrain allows for a store that rounds its times to a second, in either direction.
 	storeClockGrain = time.Second
-	// storeClockTripMax is the longest that a reading may take. A slower one would let a wrong clock pass for right.
+	// storeClockTripMax is the most by which a reading may be vague. A vaguer one would let a wrong clock pass for right.
 	storeClockTripMax = 3 * time.Second
 )
 
@@ -24,12 +24,25 @@ const (
 type storeClock struct {
 	reading atomic.Pointer[clockReading] // nil until there is one
 	busy    atomic.Bool
+
+	puts      atomic.Int64 // of the record, that are under way
+	lastEnded atomic.Int64 // when one last did
 }
 
 // A clockReading says that the store's clock showed that Unix time at some moment between from and to.
 type clockReading struct {
 	showed   time.Duration
 	from, to protocol.MonoTime
+}
+
+// put makes an attempt to put the record, and returns when it was sent.
+func (c *storeClock) put(ctx context.Context, attempt func(context.Context) error) (sent protocol.MonoTime, err error) {
+	c.puts.Add(1)
+	defer c.puts.Add(-1)
+	sent = monotonic()
+	err = attempt(ctx)
+	c.lastEnded.Store(int64(monotonic()))
+	return sent, err
 }
 
 // read lists an object whose put was sent at that moment and has landed, unless the last reading will still do.
@@ -40,8 +53,12 @@ func (c *storeClock) read(ctx context.Context, b bucket.Bucket, name string, sen
 	}
 	defer c.busy.Store(false)
 	listed, _ := b.List(ctx, name)
-	if now := monotonic(); len(listed) > 0 && listed[0].Name == name && now-sent <= storeClockTripMax {
-		c.reading.Store(&clockReading{showed: time.Duration(listed[0].Modified.UnixNano()), from: sent, to: now})
+	landed := monotonic()
+	if c.puts.Load() == 0 { // so the time that the listing took adds no doubt
+		landed = protocol.MonoTime(c.lastEnded.Load())
+	}
+	if len(listed) > 0 && listed[0].Name == name && landed-sent <= storeClockTripMax {
+		c.reading.Store(&clockReading{showed: time.Duration(listed[0].Modified.UnixNano()), from: sent, to: landed})
 	}
 }
 
