@@ -37,6 +37,9 @@ func open(t *testing.T, url string) bucket.Bucket {
 }
 
 func TestEachStoreGetsItsVerdictAndIsLeftAsItWas(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	type settings = emulator.Settings
 	type quirks = emulator.Quirks
 	slow := emulator.Exactly(100 * time.Millisecond)

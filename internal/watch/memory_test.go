@@ -32,6 +32,9 @@ func outboxBytes(clients []*client) (bytes int) {
 }
 
 func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const streams, limit = 300, 256 << 10
 	watchAll := func(deaf []*client, start int64) {
 		for _, c := range deaf {

@@ -382,6 +382,9 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 // A leader whose cache lacks a few values leaves them out of its chunks. The node that replays those
 // has room for them all, and a bucket that answers in 175 ms. It must go faster than the fleet writes.
 func TestAReplayOutrunsTheWritesThoughItsChunksOmitAFewPreviousValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const revisions = 9000
 	for _, every := range []int{revisions, 100} {
 		t.Run(fmt.Sprintf("one in %d", every), func(t *testing.T) {

@@ -50,6 +50,9 @@ func (c *client) finished(start time.Time) time.Duration {
 }
 
 func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	withLongHistory(t, func(r rig, stored int64) {
 		random := rand.New(rand.NewPCG(1, 1))
 		var clients []*client
@@ -85,6 +88,9 @@ func TestOfTwoYoungPassesTheOneFurtherBehindTurnsBack(t *testing.T) {
 }
 
 func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	withLongHistory(t, func(r rig, stored int64) {
 		c, start := r.connect(), time.Now()
 		c.watch(Request{Range: prefix(machine(7)), Start: 1})
@@ -130,6 +136,9 @@ func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testi
 }
 
 func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	withLongHistory(t, func(r rig, _ int64) {
 		far, near, nearer, start := r.connect(), r.connect(), r.connect(), time.Now()
 		far.watch(Request{Range: prefix("machine/"), Start: 1})
@@ -144,6 +153,9 @@ func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
 }
 
 func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	withLongHistory(t, func(r rig, _ int64) {
 		var clients []*client
 		for i := range 12 {

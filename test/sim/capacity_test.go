@@ -239,6 +239,9 @@ func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
 
 // The two that have no room to note that they ran must not be made voters.
 func TestANewClusterSurvivesACrashThoughTwoOfItsDisksWereFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := uint64(1); seed <= *tellings; seed++ {
 		err := newWorld(usualPlan(3, 3), newDice(seed), nil).play(func(w *world) {
 			w.startClients()

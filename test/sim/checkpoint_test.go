@@ -8,6 +8,9 @@ import (
 
 // The other searches, with a checkpoint on each disk.
 func TestSeedsWithCheckpoints(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	searches := []func(uint64, io.Writer) (*world, error){runSeed, runPutBackSeed, runSeed, runGuestSeed, runSuccessionSeed, runTrustedDiskSeed, runAloneSeed}
 	runSeeds(t, seedsToRun()/10, func(seed uint64, trace io.Writer) (*world, error) {
 		return searches[seed%uint64(len(searches))](seed|withCheckpoints, trace)

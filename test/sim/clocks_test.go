@@ -17,6 +17,9 @@ func timedPlan(nodes, replicas int) plan {
 
 // Only a time that is near the leader's death may be refused.
 func TestARestoreToATimeGivesWhatWasShownThenThroughPausesAndAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for name, replicas := range map[string]int{"voters": 3, "none": 1} {
 		t.Run(name, func(t *testing.T) {
 			tellTimes(t, 3, timedPlan(3, replicas), func(w *world) {

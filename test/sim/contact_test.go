@@ -129,6 +129,9 @@ func tellOfALoneLeader(t *testing.T, slowReplies time.Duration) {
 }
 
 func TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	atEachPace(t, tellOfWritingOn, 3*second, 5*second, 6*second, 7*second, 8*second)
 }
 

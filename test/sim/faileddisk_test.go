@@ -7,6 +7,9 @@ import (
 )
 
 func TestWritesGoOnThoughTheLeadersDiskFailsInAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for name, mishap := range map[string]fault{"errors": failingDisk, "no room": shrunkDisk, "hang": longHang} {
 		for _, setting := range []protocol.Succession{auto, always} {
 			t.Run(name+" "+setting.String(), func(t *testing.T) { tellOfADiskThatFailsInAnOutage(t, (*world).holder, mishap, setting) })

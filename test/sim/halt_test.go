@@ -10,6 +10,9 @@ import (
 )
 
 func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, replicas := range []int{1, 3} {
 		for name, loss := range map[string]head.Loss{"missing": head.Missing, "rolled back": head.RolledBack} {
 			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {

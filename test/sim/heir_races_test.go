@@ -10,6 +10,9 @@ import (
 
 // The put lands after an heir has served, and names entries that were on no follower when it was sent.
 func TestTheLineDoesNotOpenBeforeAQuorumHasWhatAPutInDoubtNames(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	p := linePlan()
 	p.config.WindowBytes, p.valueBytes, p.requestGap, p.linkLatency = 2<<10, 1<<10, 5*ms, 3*ms
 	tellOfHeirs(t, p, always, func(w *world) {

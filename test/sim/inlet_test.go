@@ -102,6 +102,9 @@ func TestABusyLeaderHasAnInletInItsOwnZone(t *testing.T) {
 }
 
 func TestAZoneOutlastsItsInlet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	lag := func(w *world, from, to *node) func() {
 		w.path(from, to).lag = 400 * ms

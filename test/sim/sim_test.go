@@ -96,6 +96,9 @@ func runSeeds(t *testing.T, seeds uint64, runSeed func(uint64, io.Writer) (*worl
 }
 
 func TestASeedReplaysIdentically(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := range uint64(20) {
 		var first, second bytes.Buffer
 		a, _ := runSeed(seed, &first)

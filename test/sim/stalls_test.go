@@ -102,6 +102,9 @@ func TestAnHeirServesThoughItWasAwayForALease(t *testing.T) {
 
 // Some of these cuts leave the heir time to take its turn, and none to hear a quorum.
 func TestAnHeirWhoseTimesRunOutAsItTakesItsTurnGivesWay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		p := outagePlan(nodes, time.Hour)

@@ -150,6 +150,9 @@ func TestALeaderCutFromItsFollowersGivesWay(t *testing.T) {
 }
 
 func TestALeaderThatCannotBeHeardGivesWay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	p := usualPlan(3, 1)
 	p.datagrams, p.bucketLatency, p.diskLatency = true, 10*ms, 100*ms
 	tell(t, p, func(w *world) {

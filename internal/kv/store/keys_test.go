@@ -199,6 +199,9 @@ func liveBytes() int64 {
 }
 
 func TestAStateTakesWhatItEstimatesAndAHeldOneNoMoreHoweverMuchIsWrittenLater(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, c := range []struct{ keys, hotKeys, keyBytes, valueBytes int }{
 		{20_000, 20_000, 30, 200}, {20_000, 20_000, 10, 0}, {20_000, 1, 30, 200}, {200, 200, 20_000, 0},
 	} {

@@ -19,6 +19,9 @@ import (
 var fence = Command{Kind: KindFence}
 
 func TestARequestIsAppliedOnceAndKeepsItsVerdict(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	l := newLeader()
 	var proposals []Proposal
 	var verdicts []Result

@@ -223,6 +223,9 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 }
 
 func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const calls = 26_000
 	node := apitest.NewNode(t)
 	backend := apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {

@@ -17,6 +17,9 @@ import (
 )
 
 func TestManyJSONWatchersAllGetALargeDeletion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const watchers = 20
 	n := historytest.Start(t, historytest.Options{Values: values.Options{MemoryBytes: 64 << 20}})
 	putKeys(n, "a", 60, strings.Repeat("v", 100<<10))

@@ -168,6 +168,9 @@ func (b *busyBucket) hold(granter, renewer *clientv3.Client, ttl int64) {
 
 // Puts take 2 s from one moment to the next, which finds each of the earlier holders at another point between its renewals.
 func TestHoldersKeepShortLeasesWithoutVotersWhilePutsTakeTwoSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for ttl, puts := range map[int64]time.Duration{2: 4, 5: 4, 10: 3, 12: 3, 15: 4, 20: 4} {
 		for phase := range 4 {
 			t.Run(fmt.Sprint(ttl, "/", phase), func(t *testing.T) {

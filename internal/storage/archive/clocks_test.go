@@ -41,6 +41,9 @@ func TestRestoreByTimePassesOverAWrongClock(t *testing.T) {
 }
 
 func TestNoWallClockEndsHistoryEarlyOrKeepsItForEver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, skew := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
 		l := NewLeader(t, Small, Policy{Retention: 100 * time.Second, RestorePeriod: 200 * time.Second, SnapshotChunks: 4})
 		// To a keeper whose clock is hours ahead, stamps are hours behind.

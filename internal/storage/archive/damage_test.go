@@ -147,6 +147,9 @@ func threeLongSnapshots(t *testing.T) *Leader {
 }
 
 func TestTheFloorPassesOverASnapshotWhicheverOfItsObjectsIsDamaged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, place := range []int{0, 1, 20, 41} {
 		for how, spoil := range map[string]func(*Leader, string){
 			"missing":          func(l *Leader, name string) { l.Replace(name, nil) },
@@ -378,6 +381,9 @@ func TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt(t *testin
 
 // A leader leaves an upload of some entries, and its successor cuts them otherwise. One of those chunks is lost with its index.
 func TestNoLeftoverUploadCostsARebuildASoundChunk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const entries = 9 // in three chunks
 	for after := range entry.Index(entries) {
 		for last := after + 1; last <= entries; last++ {

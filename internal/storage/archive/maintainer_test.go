@@ -26,6 +26,9 @@ import (
 )
 
 func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	rapid.Check(t, func(r *rapid.T) {
 		draw := func(name string, options ...int) int { return rapid.SampledFrom(options).Draw(r, name) }
 		seconds := func(name string) time.Duration { return time.Duration(draw(name, 0, 3, 15)) * time.Second }
@@ -66,6 +69,9 @@ func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
 }
 
 func TestHeadStaysSmallAndHistoryTakesFewRequests(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	l := NewLeader(t, Options{}, Policy{SnapshotChunks: 50})
 	for range 2000 {
 		l.Run(1, 1)
@@ -109,6 +115,9 @@ func TestChoresDoNotKeepReadingAHistoryWhoseIndexesOutgrowTheMemory(t *testing.T
 }
 
 func TestBucketLevelsOffUnderRetention(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	l := NewLeader(t, Options{}, Policy{Retention: 100 * time.Second, DeleteGrace: 5 * time.Second, SnapshotChunks: 4, IndexChunks: 4})
 	for range 40 {
 		l.Run(25, 2)

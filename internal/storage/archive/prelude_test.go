@@ -47,6 +47,9 @@ func rested(t *testing.T, puts int) (l *Leader, deleted []*entry.KeyValue) {
 }
 
 func TestTheCompactionRevisionAndWhatItReplacedOutlastAnyRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, puts := range []int{3, 45} { // before the first snapshot, and after several
 		l, deleted := rested(t, puts)
 		check := func() {

@@ -192,6 +192,9 @@ func TestHistoryWithoutTimingIsRefusedWithTheRevisionThatItsStampsSuggest(t *tes
 
 // One of the two clocks may be wrong at any time, leaders stall and die, and the cluster's clock stands still.
 func TestEveryTimeGivesItsStateOrNamesRevisionsAroundIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	const step = 300 * time.Millisecond
 	for seed := range uint64(40) {
 		l, random, healthy := NewLeader(t, Small, Policy{}), rand.New(rand.NewPCG(seed, 0)), seed%4 == 0

@@ -19,6 +19,9 @@ import (
 )
 
 func TestARestartAtAnyMomentNeedsNoObject(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r := newRig(t, nil)
 	r.settle(1)
 	bases := map[string]bool{}
@@ -165,6 +168,9 @@ func TestFilesThatVanishUnderARunningNodeAreWrittenAgain(t *testing.T) {
 }
 
 func TestACheckpointThatFallsBehindHoldsOnlySoMuchOfTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r := newRig(t, nil)
 	r.settle(1)
 	for range 2 * holdBytes / entry.OverheadBytes {

@@ -177,6 +177,9 @@ func TestAFollowingCopierWithdrawsItsReportUntilTheDamageIsMended(t *testing.T) 
 }
 
 func TestReadingTheBackupAgainKeepsToItsRate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		const rate, seconds = objectBytesMin / 100, 10_000
 		_, c := follow(t, rate)

@@ -212,6 +212,9 @@ func (b watched) List(ctx context.Context, prefix string) ([]bucket.Object, erro
 }
 
 func TestWhatExpiresAtAnyPointOfAVerificationIsNoDamage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for at, expired := 0, true; expired; at++ {
 		w := newWorld(t)
 		for round := range 4 {

@@ -106,6 +106,9 @@ func (r pathRules) explore() (trace string, states int) {
 }
 
 func TestNoNodeIsLeftOnAPathThatHasFailed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	trace, states := pathRules{}.explore()
 	if trace != "" {

@@ -23,6 +23,9 @@ import (
 )
 
 func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	rapid.Check(t, func(r *rapid.T) {
 		draw := func(name string, options ...int) int { return rapid.SampledFrom(options).Draw(r, name) }
 		l := NewLeader(t, Small, archive.Policy{
