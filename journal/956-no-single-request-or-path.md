@@ -9,6 +9,7 @@ All figures are single runs of an outside reviewer's scripts, on loopback and th
 | one get hangs: a watch from an old revision is current | 0.26 s | 16 and 17 s | 0.87 s |
 | the first of two name servers is silent: the gap in writes after a kill | 0.08 s | 5.3 to 7.3 s | 0.17 s |
 | one of eight addresses is silent: the same | 0.08 s | 2.3 and 2.7 s | 0.21 s |
+| the first name server is silent from the start: `cairn init` | | 6.3 s | 1.5 s |
 | credentials are revoked early | | no write reaches the bucket in 45 s | it does |
 
 ## Repeats
@@ -48,5 +49,7 @@ A session of S3 Express is not renewed by this either, unless the credentials be
 ## Slow listings
 
 A page that took 20 s met the stall timeout, so nothing was ever deleted, and the request that was waiting made the leader unready. The listing of a whole folder of history is now a *survey*:
-a page may take three minutes, and only its outcome counts for readiness. To delete by the difference between two heads would need no listing, but the rules that spare
+a page may take three minutes, and only its outcome counts for readiness.
+In 75 s with such pages, v0.4.0 deleted no chunk and was unready in 29 of 75 samples. This build deleted 21, and was never unready.
+To delete by the difference between two heads would need no listing, but the rules that spare
 other attempts at a chunk are stated over a listing, and were left alone.

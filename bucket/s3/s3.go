@@ -135,9 +135,6 @@ func (s *store) List(ctx context.Context, q remote.Query) (page remote.Page, _ e
 	for _, o := range out.Contents {
 		page.Objects = append(page.Objects, bucket.Object{Name: aws.ToString(o.Key), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: unquote(o.ETag)})
 	}
-	for _, folder := range out.CommonPrefixes {
-		page.Folders = append(page.Folders, aws.ToString(folder.Prefix))
-	}
 	if *out.IsTruncated {
 		page.Next = *out.NextContinuationToken
 	}

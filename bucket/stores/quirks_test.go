@@ -273,3 +273,20 @@ func TestAStoreThatRepeatsACRCWithoutTestingItKeepsItsMD5(t *testing.T) {
 		t.Errorf("left %v", left)
 	}
 }
+
+func TestADirectoryBucketConfirmsAnAbsenceWithoutListingTheFoldersBesideIt(t *testing.T) {
+	e, b := quirky(t, emulator.Quirks{Directory: true})
+	ctx := t.Context()
+	listedForAMiss := func() int64 {
+		before := must(e.Counters(ctx)).Total[emulator.List].Bytes
+		_, _, err := b.Get(ctx, "head")
+		wantError(t, err, bucket.ErrNotFound, "")
+		return must(e.Counters(ctx)).Total[emulator.List].Bytes - before
+	}
+	must(b.Put(ctx, "chunks/a", nil, always))
+	few := listedForAMiss()
+	must(b.Put(ctx, "chunks/b", nil, always))
+	if more, all := listedForAMiss(), must(b.List(ctx, "chu")); more != few || len(all) != 2 {
+		t.Errorf("a miss listed %d bytes and then %d, and a listing has %v", few, more, all)
+	}
+}

@@ -16,14 +16,13 @@ import (
 type Query struct {
 	Prefix string
 	Token  string // from the page before
-	// Shallow asks for the folders below the prefix, in place of their objects. Only a store that has returned ErrWholeFolders is asked that.
+	// Shallow leaves out the objects in deeper folders. Only a store that has returned ErrWholeFolders is asked that.
 	Shallow bool
 }
 
 // A Page is the answer to a Query, in any order.
 type Page struct {
 	Objects []bucket.Object
-	Folders []string
 	Next    string // is empty on the last page
 }
 
@@ -41,27 +40,23 @@ const (
 	pagePause       = 100 * time.Millisecond
 )
 
-// listKeys returns the objects whose whole keys have the prefix.
-func (s *store) listKeys(ctx context.Context, prefix string) ([]bucket.Object, error) {
+// listKeys returns the objects whose whole keys have the prefix. With shallow it may leave out those in deeper folders.
+func (s *store) listKeys(ctx context.Context, prefix string, shallow bool) ([]bucket.Object, error) {
 	folder, _ := path.Split(prefix)
 	if folder == prefix || !s.wholeFolders.Load() {
 		all, err := s.allPages(ctx, Query{Prefix: prefix})
 		if folder == prefix || !errors.Is(err, ErrWholeFolders) {
-			return all.Objects, err
+			return all, err
 		}
 	}
-	// To see that an object at the top is missing must not take a listing of all the folders beside it.
-	all, err := s.allPages(ctx, Query{Prefix: folder, Shallow: true})
-	if err == nil && slices.ContainsFunc(all.Folders, func(f string) bool { return strings.HasPrefix(f, prefix) }) {
-		all, err = s.allPages(ctx, Query{Prefix: folder})
-	}
+	all, err := s.allPages(ctx, Query{Prefix: folder, Shallow: shallow})
 	s.wholeFolders.CompareAndSwap(false, err == nil)
-	return slices.DeleteFunc(all.Objects, func(o bucket.Object) bool { return !strings.HasPrefix(o.Name, prefix) }), err
+	return slices.DeleteFunc(all, func(o bucket.Object) bool { return !strings.HasPrefix(o.Name, prefix) }), err
 }
 
 // allPages joins the pages of a listing. A long history has hundreds. If one request in a
 // hundred failed and the caller began again each time, few such listings would ever end.
-func (s *store) allPages(ctx context.Context, q Query) (all Page, _ error) {
+func (s *store) allPages(ctx context.Context, q Query) (all []bucket.Object, _ error) {
 	k := kind{operation: "list"}
 	if bucket.IsSurvey(ctx) {
 		k.operation = "survey"
@@ -70,11 +65,11 @@ func (s *store) allPages(ctx context.Context, q Query) (all Page, _ error) {
 		page, err := repeat(ctx, &s.repeats, k, func(ctx context.Context) (Page, error) { return s.api.List(ctx, q) })
 		if err != nil {
 			if q.Token == "" || attempt == pageAttemptsMax || wait.Sleep(ctx, pagePause) != nil {
-				return Page{}, err
+				return nil, err
 			}
 			continue
 		}
-		all.Objects, all.Folders = append(all.Objects, page.Objects...), append(all.Folders, page.Folders...)
+		all = append(all, page.Objects...)
 		if q.Token, attempt = page.Next, 0; q.Token == "" {
 			return all, nil
 		}

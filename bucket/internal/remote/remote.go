@@ -178,7 +178,7 @@ func saysMissing(err error) bool {
 // without the head a node halts, and without a rival's record it goes on. So one answer, which may be a passing
 // fault, is not enough. The verdict was true at the instant of the listing, which lies within the call.
 func (s *store) confirmAbsence(ctx context.Context, name string, verdict error) error {
-	listed, err := s.list(ctx, name)
+	listed, err := s.list(ctx, name, true) // or else a missing head would have a directory bucket list the whole history
 	switch {
 	case errors.Is(err, bucket.ErrNoBucket):
 		return err
@@ -209,15 +209,15 @@ func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.C
 }
 
 func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	list, err := s.list(ctx, prefix)
+	list, err := s.list(ctx, prefix, false)
 	return list, s.wrap("list", prefix, err)
 }
 
-func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, err error) {
+func (s *store) list(ctx context.Context, prefix string, shallow bool) (list []bucket.Object, err error) {
 	// Callers give up on a bucket that is missing, so the store must say that more than once.
 	for range readsMax {
 		if err = s.pace.read(ctx, prefix, func() (err error) {
-			list, err = s.listKeys(ctx, s.Prefix+prefix)
+			list, err = s.listKeys(ctx, s.Prefix+prefix, shallow)
 			return err
 		}); !errors.Is(err, bucket.ErrNoBucket) {
 			break
