@@ -57,3 +57,6 @@ func (c *Cluster) prepareBucket() error {
 func (c *Cluster) environment(name string) []string {
 	return append([]string{"AWS_ACCESS_KEY_ID=" + name, "AWS_SECRET_ACCESS_KEY=none", "AWS_SESSION_TOKEN="}, c.config.Env...)
 }
+
+// Prepare runs now the `cairn init`, or `cairn adopt`, that would otherwise delay the first member's start.
+func (c *Cluster) Prepare() error { return c.prepare() }

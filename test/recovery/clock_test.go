@@ -63,6 +63,7 @@ func startJumping(t *testing.T, flags ...string) (*scene, *cluster.Node) {
 	n, err := s.NewNode()
 	s.must(err)
 	n.Binary = binary
+	s.must(s.Prepare()) // which takes seconds, so it comes before a test chooses when the clock jumps
 	return s, n
 }
 
