@@ -13,6 +13,16 @@ import (
 )
 
 func TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater(t *testing.T) {
+	restoreToAStall(t)
+}
+
+// No entry is made while they wait, and the next one names only the last of them.
+func TestARestoreToATimeLeavesOutSeveralWritesThatWaitedTogether(t *testing.T) {
+	restoreToAStall(t, "a", "b", "c")
+}
+
+// restoreToAStall deletes a key, and puts those others, while nothing can commit.
+func restoreToAStall(t *testing.T, others ...string) {
 	s := startQuick(t, 3)
 	s.put(s.Nodes()[0], "key", "precious")
 	reconnect := s.cutFromBucket()
@@ -29,11 +39,15 @@ func TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater(t *testing.T) {
 	c := clustertest.Client(t, leader.ClientAddress)
 	brief, cancel := context.WithTimeout(s.ctx, 2*time.Second)
 	defer cancel()
+	for _, key := range others {
+		go func() { _, _ = c.Put(brief, key, "") }()
+	}
 	_, _ = c.Delete(brief, "key") // which cannot commit yet
 	then := time.Now()
 	if shown, err := c.Get(s.ctx, "key", clientv3.WithSerializable()); err != nil || shown.Count != 1 {
 		t.Fatal(shown, err)
 	}
+	time.Sleep(time.Duration(len(others)) * time.Second / 2) // beyond the second within which they might count
 	for _, n := range s.Others(leader) {
 		n.Resume()
 	}

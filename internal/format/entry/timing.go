@@ -15,8 +15,14 @@ type Timing struct {
 	// If that is the same leader, it had committed no later one yet.
 	Committed Index
 	Took      uint32
-	Skew      Skew
+	// If Took is over SlowCommitMillis, the Before entries before that one committed at most Spread milliseconds sooner.
+	// No entry was made in between that could tell of them.
+	Before, Spread uint16
+	Skew           Skew
 }
+
+// SlowCommitMillis is how long a commit may take before it matters to the lookup of a time.
+const SlowCommitMillis = 1000
 
 // A Skew compares a leader's wall clock with the clock of the object store.
 type Skew struct {
@@ -41,7 +47,7 @@ func SkewOf(least, most time.Duration) Skew {
 func (s Skew) Milliseconds() int64 { return int64(s.Seconds) * 1000 }
 
 // timingBytesMax bounds the encoding of a Timing.
-const timingBytesMax = binary.MaxVarintLen64 + 2*binary.MaxVarintLen32
+const timingBytesMax = binary.MaxVarintLen64 + 2*binary.MaxVarintLen32 + 2*binary.MaxVarintLen16
 
 // append encodes t for the entry of that index. The zero Timing takes no bytes.
 func (t Timing) append(b []byte, index Index) []byte {
@@ -55,15 +61,23 @@ func (t Timing) append(b []byte, index Index) []byte {
 	if s := t.Skew.Seconds; t.Skew.Known {
 		skew = 1 + uint64(uint32(s<<1^s>>31)) // zigzag
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, back), uint64(t.Took)), skew)
+	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, back), uint64(t.Took)), skew)
+	if t.Took > SlowCommitMillis {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Before)), uint64(t.Spread))
+	}
+	return b
 }
 
 func readTiming(r *codec.Reader, index Index) Timing {
 	back, took, skew := Index(r.Uvarint()), r.Uvarint(), r.Uvarint()
-	if back >= index || took > math.MaxUint32 || skew > 1+math.MaxUint32 {
+	var before, spread uint64
+	if took > SlowCommitMillis {
+		before, spread = r.Uvarint(), r.Uvarint()
+	}
+	if back >= index || took > math.MaxUint32 || skew > 1+math.MaxUint32 || max(before, spread) > math.MaxUint16 {
 		r.Fail("impossible timing")
 	}
-	t := Timing{Took: uint32(took)}
+	t := Timing{Took: uint32(took), Before: uint16(before), Spread: uint16(spread)}
 	if back != 0 {
 		t.Committed = index - back
 	}

@@ -12,6 +12,9 @@ func timingAfter(after Position, random *rand.Rand) (t Timing) {
 	if t.Committed = Index(random.Uint64N(uint64(after.Index) + 1)); t.Committed != 0 {
 		t.Took = random.Uint32() >> random.IntN(33)
 	}
+	if t.Took > SlowCommitMillis {
+		t.Before, t.Spread = uint16(random.Uint32()), uint16(random.Uint32())
+	}
 	if random.IntN(3) > 0 {
 		t.Skew = Skew{Seconds: int32(random.Uint32()) >> random.IntN(32), Known: true}
 	}

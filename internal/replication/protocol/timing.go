@@ -21,6 +21,14 @@ type commitTimer struct {
 	// jumpedAt is the last entry that may have been stamped before that clock jumped.
 	jumpedAt entry.Index
 	latest   head.Commit
+	untold   commitRun // which ends with latest
+}
+
+// A commitRun is the commits since the last entry was made.
+type commitRun struct {
+	logEnd      entry.Position // all that while
+	first       entry.Index
+	began, last int64 // by the wall clock
 }
 
 func (m *Machine) advanceTimer(now Now) {
@@ -32,8 +40,13 @@ func (m *Machine) advanceTimer(now Now) {
 	t.now = now
 }
 
-// timeCommit notes that an entry of this epoch has just committed. An entry that names one of its own epoch thus names the latest.
-func (l *leader) timeCommit(index entry.Index) {
+// timeCommit notes that these entries of this epoch have just committed. An entry that names one of its own epoch thus names the latest.
+func (l *leader) timeCommit(first, index entry.Index) {
+	run, now := &l.timer.untold, l.timer.now.Wall
+	if end := l.log.last(); run.logEnd != end || now-run.began > math.MaxUint16 {
+		*run = commitRun{logEnd: end, first: first, began: now}
+	}
+	run.last = now
 	l.timer.latest = head.Commit{}
 	// A duration after a stamp that has not been checked would place nothing.
 	if index <= max(l.timer.jumpedAt, l.log.base.Index) || !l.timer.now.Skew.Known {
@@ -50,6 +63,9 @@ func (m *Machine) Timing() entry.Timing {
 	t := entry.Timing{Skew: m.timer.now.Skew}
 	if c := m.timer.latest; c.At.Epoch == m.epoch {
 		t.Committed, t.Took = c.At.Index, c.Took
+		if run := m.timer.untold; c.Took > entry.SlowCommitMillis {
+			t.Before, t.Spread = uint16(min(c.At.Index-run.first, math.MaxUint16)), uint16(max(run.last-run.began, 0))
+		}
 	} else if c := m.head.LastCommit; c.At.Epoch != m.epoch && m.log.contains(c.At) {
 		t.Committed, t.Took = c.At.Index, c.Took
 	}

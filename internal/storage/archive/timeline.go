@@ -25,7 +25,7 @@ import (
 
 const (
 	// timeResolution lets a write that was in flight count, as a read at that time might have done.
-	timeResolution = time.Second
+	timeResolution = entry.SlowCommitMillis * time.Millisecond
 	// clockTolerance is how far two clocks may differ that both agree with the store's.
 	clockTolerance = 4 * time.Second
 	// believedWithin is how many chunks away a believed stamp is looked for, if a doubtful one would do.
@@ -328,6 +328,8 @@ func (t *timeline) bounds(entries []dated, last head.Commit) (sure, late int) {
 		// Only a later entry of its own leader shows that no successor had committed it sooner.
 		switch {
 		case entries[i].Epoch != witness.Epoch:
+		case entries[i].made.from+took-int64(witness.Spread) > t.then:
+			late = min(late, max(i-int(witness.Before), 0))
 		case entries[i].made.from+took > t.then:
 			late = min(late, i)
 		case witness.made.from > t.then:
