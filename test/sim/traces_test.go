@@ -111,6 +111,55 @@ func TestALeaderThatWasAwayHaltsAtItsSuccessorsChunksThoughNoRecordTellsOfThem(t
 	}
 }
 
+// The successor has led for so long that its retention has deleted the objects which follow the older head.
+func TestANodeThatWasLongAwayHaltsAtAnIndexBeyondAGap(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]func(*world) *node{"leader": (*world).holder, "follower": (*world).follower} {
+		t.Run(name, func(t *testing.T) {
+			p := rollbackPlan(1)
+			p.policy.IndexChunks, p.config.Lease, p.config.ChunkBytes = 2, 4*second, 1<<10
+			if name == "leader" {
+				p.config.Replicas = 3
+			}
+			tell(t, p, func(w *world) {
+				w.idle = true
+				w.runFor(3 * second)
+				w.afterRenewal()
+				w.runFor(200 * ms)
+				n, last := away(w), w.head.Head
+				w.isolate(n)
+				back := pause(w, n)
+				w.idle = false
+				w.runFor(4 * w.config.Lease)
+				for _, other := range w.others(n) {
+					other.kill()
+				}
+				w.runFor(second)
+				w.erase(last, n, objname.NodesPrefix)
+				w.eraseWhatFollows(last.Tip)
+				w.replaceHead(head.Version{Head: last})
+				w.forked = true
+				back()
+				served := w.probe(3*w.config.Lease, []*node{n})
+				w.runFor(3 * w.config.Lease)
+				w.expect(!served(n) && n.process.replica.Halted() != nil, "it has halted")
+			})
+		})
+	}
+}
+
+// eraseWhatFollows deletes the chunks beyond tip, and the indexes that go on from it.
+func (w *world) eraseWhatFollows(tip entry.Position) {
+	for _, kind := range []string{objname.ChunksPrefix, objname.IndexesPrefix} {
+		listed, _ := w.objects.List(context.Background(), kind)
+		for _, o := range listed {
+			if l, _ := objname.Parse(o.Name); l.Last > tip.Index && (kind == objname.ChunksPrefix || l.First <= tip.Index+1) {
+				w.expect(w.objects.Delete(context.Background(), o.Name) == nil, "an object can be deleted")
+			}
+		}
+	}
+}
+
 // The bucket is then just as if the others had died as the leader went away.
 func TestALeaderThatWasAwayHaltsThoughEveryTraceOfItsSuccessorIsGone(t *testing.T) {
 	known.Bug(t, "N13", "two histories|stale read")
@@ -378,4 +427,13 @@ func TestALearnerTakesAnEmptySeatThoughTheBucketRefusesListings(t *testing.T) {
 			n.start()
 		}
 	})
+}
+
+func init() {
+	mistakes = append(mistakes,
+		mistake{name: "an index beyond a gap is no trace", story: "TestANodeThatWasLongAway", edits: []edit{
+			{"storage/archive/successor.go", "if err == nil && last.Index == 0 {", "if false {"}}},
+		mistake{name: "a leader that was long away lists no indexes", story: "TestANodeThatWasLongAway", edits: []edit{
+			{"replication/protocol/traces.go", "return m.now >= l.leaseEnd+l.head.Lease", "return false"}}},
+	)
 }

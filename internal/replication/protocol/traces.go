@@ -192,11 +192,13 @@ func (m *Machine) headsToTrace() []head.Head {
 	}
 }
 
-// mayHaveMissedFlushes reports whether this node may be taking over from a leader that has long gone on
+// mayHaveMissedFlushes reports whether this node may have been left behind by a leader that has long gone on
 // without it. The indexes can be slow to list, so an ordinary failover does not.
 func (m *Machine) mayHaveMissedFlushes() bool {
-	if m.leader != nil {
-		return !m.leader.opened() && m.bidLate
+	if l := m.leader; l != nil && l.opened() {
+		return m.now >= l.leaseEnd+l.head.Lease
+	} else if l != nil {
+		return m.bidLate
 	}
 	v := m.vacancy
 	justWoke := v != nil && m.stalled <= v.since && v.since < m.stalled+m.BucketTimeout // what it has heard since may have waited in a socket

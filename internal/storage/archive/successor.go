@@ -47,12 +47,8 @@ func (a *Archive) successorsChunk(ctx context.Context, h *head.Head, thousands [
 func (a *Archive) successorAmong(ctx context.Context, h *head.Head, listed []bucket.Object) (head.Chunk, error) {
 	// A chunk may hold only what was inherited. So do those of a recovery that was interrupted, and one that was undone adds only its jump.
 	// One that is older than the tip, and does not follow it, is left over from a branch that was abandoned before.
-	tipWall := h.Index.Wall
-	if n := len(h.Chunks); n > 0 {
-		tipWall = h.Chunks[n-1].Wall
-	}
 	madeSince := func(c head.Chunk, at entry.Position) bool {
-		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, at.Revision) && (c.After == h.Tip || c.Wall >= tipWall)
+		return c.Last.Epoch > h.LastEpoch() && !entry.JumpedAhead(c.Last.Revision, at.Revision) && (c.After == h.Tip || c.Wall >= tipWall(h))
 	}
 	next, err := a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return c.After == h.Tip || madeSince(c, h.Tip) })
 	if err != nil || next.Last.Index == 0 || madeSince(next, h.Tip) {
@@ -62,6 +58,14 @@ func (a *Archive) successorAmong(ctx context.Context, h *head.Head, listed []buc
 		return head.Chunk{}, err
 	}
 	return a.findLaterChunk(ctx, h, listed, func(c head.Chunk) bool { return madeSince(c, c.After) })
+}
+
+// tipWall returns the stamp of h's newest chunk.
+func tipWall(h *head.Head) int64 {
+	if n := len(h.Chunks); n > 0 {
+		return h.Chunks[n-1].Wall
+	}
+	return h.Index.Wall
 }
 
 // listNext returns the chunks that begin just after h's tip.
@@ -115,6 +119,9 @@ func (a *Archive) TraceFlush(ctx context.Context, h *head.Head) (entry.Position,
 		return entry.Position{}, err
 	}
 	_, last, err := a.findIndexAfter(ctx, indexes, h.Tip)
+	if err == nil && last.Index == 0 {
+		last, err = a.findIndexBeyond(ctx, indexes, h)
+	}
 	if errors.As(err, new(crypt.Mismatch)) {
 		err = nil
 	}
@@ -122,11 +129,27 @@ func (a *Archive) TraceFlush(ctx context.Context, h *head.Head) (entry.Position,
 }
 
 // findIndexAfter returns the name and the end of an index that goes on from tip, or no name.
-// A leader's index lists only chunks that a head has named.
 func (a *Archive) findIndexAfter(ctx context.Context, indexes []bucket.Object, tip entry.Position) (string, entry.Position, error) {
+	spans := func(l objname.Parsed) bool { return l.First <= tip.Index+1 && l.Last > tip.Index }
+	return a.findIndex(ctx, indexes, spans, func(c layout) bool { return c.After == tip })
+}
+
+// findIndexBeyond returns the end of an index that begins after a gap, or the zero Position. The retention may have deleted
+// what went on from h's tip. An index of an abandoned branch is older than that tip, or is behind a recovery's jump.
+func (a *Archive) findIndexBeyond(ctx context.Context, indexes []bucket.Object, h *head.Head) (entry.Position, error) {
+	beyond := func(l objname.Parsed) bool { return l.First > h.Tip.Index+1 && l.Writer >= max(h.Tip.Epoch, h.Recovered) }
+	_, last, err := a.findIndex(ctx, indexes, beyond, func(c layout) bool {
+		return c.Wall >= tipWall(h) && !entry.JumpedAhead(c.Last.Revision, h.Tip.Revision)
+	})
+	return last, err
+}
+
+// findIndex returns the name and the end of the first leader's index that is so named and lists such a chunk, or no name.
+// A leader's index lists only chunks that a head has named.
+func (a *Archive) findIndex(ctx context.Context, indexes []bucket.Object, named func(objname.Parsed) bool, wanted func(layout) bool) (string, entry.Position, error) {
 	for _, o := range indexes {
 		l, ours := objname.Parse(o.Name)
-		if !ours || l.First > tip.Index+1 || l.Last <= tip.Index {
+		if !ours || !named(l) {
 			continue
 		}
 		t, err := a.readIndexTable(ctx, o.Name)
@@ -135,7 +158,7 @@ func (a *Archive) findIndexAfter(ctx context.Context, indexes []bucket.Object, t
 		case err != nil:
 			return "", entry.Position{}, err
 		case l.Writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
-		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
+		case slices.ContainsFunc(t.chunks, wanted):
 			return o.Name, t.chunks[len(t.chunks)-1].Last, nil
 		}
 	}
