@@ -46,3 +46,38 @@ And a short prefix also covers older chunks, so a burst after quiet hours would 
 `TestAWriteInAChunkSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBack` is marked.
 
 **Tests.** The stories of amnesia_test.go in test/sim, nine planted mistakes, and a model in test/model/putback. The seeds are in [N13](bug-known-N13-a-rollback-with-the-records.md).
+
+## Tried again
+
+With formats free to change, a chunk's name could say that its entries were committed when it was cut. An ordinary winner would then read only the precious chunks, and none of a leader that is cut off.
+That would still miss a chunk that was cut a moment before its commit, would add a listing to every failover, and would save only the writes of the tenth of a second between a chunk's upload and its head.
+The second before the upload stays lost, by the proof below. It was weighed, and not built.
+
+So **a write that is in a chunk which no head names is an open bug**: the bucket has it, and another program could find it. That is the case of `TestAWriteInAChunkSurvivesThoughItsLeaderDiesAndItsOnlyFollowerIsPutBack`,
+and of a leader's forgotten chunk that lies behind one which it remembers. The proof covers the other two marked tests.
+
+## Why no program can notice
+
+**The claim.** If a machine is put back with its memory and its disk, and the write that it forgets has reached neither the bucket nor a node that is heard afterwards, no program that keeps promises 34 and 35, and replaces a dead leader, avoids the loss.
+
+[N13](bug-known-N13-a-rollback-with-the-records.md#why-no-program-can-notice) says what a process can see. A machine that is resumed from an image sees what one sees that was frozen for as long: the same memory and disk, and clocks that have or have not jumped.
+Some hypervisors also change a generation id. That is an input which this proof leaves out, since not every machine has it, and nothing ensures that it arrives before the node's next message.
+
+In both cases A leads, and B and C vote. From time 0 no request of theirs reaches the bucket, and C hears nobody, until time T. By promise 34, A and B must confirm a write W meanwhile if a client asks.
+
+**A follower is put back.** A dies just before T.
+
+1. B is frozen from 0 to T. What A sent it is lost, and W is never confirmed.
+2. B runs, and W is confirmed. B's machine is then put back to its image of time 0, and resumed at T.
+
+At T, B, C and the bucket are the same in both runs, and A says nothing more. In run 1 one voter of three is dead, and two are sound and reach the bucket, so they must serve. In run 2 they do the same, without W.
+
+**A leader is put back.** B and C are never heard again.
+
+1. A is frozen from 0 to T, and B and C die at time 0.
+2. A and B confirm W, and B and C die. A's machine is put back to its image of time 0, and resumed at T.
+
+At T, A and the bucket are the same in both runs. In run 1, A must go on by promise 35. In run 2 it does the same, without W.
+
+**What the operator must avoid.** Never resume a node's machine from an image of its memory that the machine has run past: no reverting to a snapshot with memory, and no second start of a suspended image. A pause or a live migration is safe.
+If it must be done, kill the node before the machine has its network back. A new process on an old disk is noticed.

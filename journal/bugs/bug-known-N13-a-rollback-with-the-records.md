@@ -65,3 +65,41 @@ At first the chunks were read in turn, and [winners deposed each other](bug-tail
 Nor is a trace found once the retention has deleted the objects that follow the older head. And a winner inherits no chunk that would replace entries of its own log.
 
 **Tests.** The stories of traces_test.go and tail_test.go in test/sim, their planted mistakes, three models in test/model/putback, and `TestFlushedWritesSurviveThoughTheHeadTheRecordsAndEveryDiskArePutBack` in test/recovery.
+
+## An index beyond a gap
+
+**Tried again, and narrowed.** This page had left open that no trace is found once the retention has deleted the objects that follow the older head. But the later indexes are still there.
+A leader and a standby that had been paused for that long each went on, and lost every write since.
+
+**Fix.** The look at the indexes also takes one that begins after a gap, if a leader of the tip's epoch or a later one made it, after the last recovery, and its stamp is no earlier than the tip's.
+A leader whose lease has been lapsed for a further lease now makes that look too. It costs such a leader two more listings, and an ordinary failover none.
+`TestANodeThatWasLongAwayHaltsAtAnIndexBeyondAGap` fails without either half.
+
+**What is still an open bug,** since another program could notice it. The head and the records are put back, later objects are left alone, every node that knows better is down or cut off, and one of these holds:
+
+- The later writes are in no chunk's object yet. With voters that is their last second. Without voters it is what was inside the head, up to 16 small chunks.
+- The later objects begin after a gap, and there is no index among them, or their leader's clock was behind the tip's stamp, or they are over a million revisions ahead in a cluster that has been restored or recovered, which looks like a recovery's jump.
+
+An object for each epoch, put before its winner serves, would close these for a successor's writes, but not for those of the head's own leader. It was not built.
+
+## Why no program can notice
+
+**The claim.** If *everything* that was written to the bucket since some moment is undone, while one node is cut off and the others then fail, no program that replaces a lost leader and keeps promise 35 avoids the loss.
+
+**What a process can see.** Its memory, its disk, its clocks, its random numbers, its messages, its clients' requests, and the bucket's answers to get, list, put and delete.
+Given the same of these, it does the same. A store's log of old versions is not among them: Cairn may not need a store that has one.
+
+**The two runs.** A leads, and B and C vote. At time 0, A is cut off from B, C and the bucket. None of its requests is on its way. The cut from the bucket ends at time T, and the other never does.
+
+1. B and C die at time 0. Nothing changes the bucket before T.
+2. B and C are a quorum and reach the bucket, so they must take over and confirm a write W (promises 12 and 29). Then they die.
+   Before T the bucket is put back to what it was at time 0.
+
+A gets no input before T in either run, and the bucket is the same at T. From then on only A changes it. So, with the same clocks and random numbers, A does the same in both runs, for ever.
+In run 1 it is a live leader that has lost its quorum and reaches the bucket. By promise 35 it must confirm writes; the limit under promise 115 says that this covers a quorum that is lost all at once.
+So in run 2 it confirms them too, on a history that lacks W.
+
+A client that knows of W could tell A. But run 2 need have no such client, and the loss is a fact once A has answered any other.
+
+**What the operator must avoid.** Never put a cluster's prefix back to an earlier state, wholly or in part, while any of its nodes may still run or wake. To go back in time, use `cairn restore` into a new prefix.
+If it has happened, keep every node's disk, and run `cairn recover` before any node that was away can reach the bucket.
