@@ -18,7 +18,7 @@ func TestAFollowerCatchesUpInAnOutageOverALongLink(t *testing.T) {
 // The writes of a round trip fill about half a window.
 func TestAFollowerCatchesUpInAnOutageThoughTheWritesNearlyFillTheWindow(t *testing.T) {
 	p := catchUpPlan(2 << 10)
-	p.config.WindowBytes = 20 << 10
+	p.config.WindowBytes = 14 << 10
 	tellOfCatchingUpFromTheSpill(t, p, 0)
 }
 

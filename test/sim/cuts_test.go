@@ -142,10 +142,10 @@ func TestALearnerThatHearsOnlyItsRelayGetsTheHeads(t *testing.T) {
 func init() {
 	const petition, leaderless = "replication/protocol/petition.go", "replication/protocol/leaderless.go"
 	mistakes = append(mistakes,
-		mistake{name: "a leader gives way to nodes that cannot seal", search: "TestCutSeeds", seed: 1, edits: []edit{
+		mistake{name: "a leader gives way to nodes that cannot seal", search: "TestCutSeeds", seed: 20, edits: []edit{
 			{petition, "(len(l.head.Voters) == 0 || p.record.Closed == l.head.Voters.Sum())", "!l.quorumActiveIn(l.head.Voters)"},
 			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.headTook)", "l.now + l.Lease"}}},
-		mistake{name: "a leader gives way to a side that is no larger", search: "TestCutSeeds", seed: 1, edits: []edit{
+		mistake{name: "a leader gives way to a side that is no larger", search: "TestCutSeeds", seed: 2, edits: []edit{
 			{petition, "p.record.Side <= heard || ", ""}}},
 		mistake{name: "a side counts nodes that do not hear it", story: "TestASideIsOnly", edits: []edit{
 			{petition, " && p.stance.HearsYou", ""}}},

@@ -5,8 +5,8 @@ package sim
 type mistake struct {
 	name  string
 	edits []edit
-	// The search starts at a seed that once caught it. Any change to the protocol
-	// or the simulation reshuffles the seeds, and the search then just takes longer.
+	// The search starts at a seed that once caught it. A change to the protocol
+	// or the simulation may move it, and the search then just takes longer.
 	seed uint64
 	// story catches it instead, where chance would need too many seeds.
 	story string
@@ -24,13 +24,13 @@ const announceReadsRecords = `l.learnNodes(!a.checked, "", func(final bool, err 
 
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
-	{name: "put before sealing", seed: 120, edits: []edit{
+	{name: "put before sealing", seed: 131, edits: []edit{
 		{"replication/protocol/takeover.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
-	{name: "one seal too few", seed: 803, edits: []edit{
+	{name: "one seal too few", seed: 858, edits: []edit{
 		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
-	{name: "no incarnations", seed: 258, edits: []edit{
+	{name: "no incarnations", seed: 271, edits: []edit{
 		{"replication/protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
-	{name: "a takeover changes the voters", seed: 1471, edits: []edit{
+	{name: "a takeover changes the voters", seed: 1552, edits: []edit{
 		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
@@ -42,9 +42,9 @@ var mistakes = []mistake{
 				next.Voters = live
 			}
 			next.Epoch, next.Holder,`}}},
-	{name: "serving before the opening entry is committed", seed: 41, edits: []edit{
+	{name: "serving before the opening entry is committed", seed: 52, edits: []edit{
 		{"replication/protocol/lead.go", "index < l.opening || ", ""}}},
-	{name: "the bucket does not win", seed: 5694, edits: []edit{
+	{name: "the bucket does not win", story: "TestALongerLogThatLacks", edits: []edit{
 		{"replication/protocol/takeover.go", "if !m.holdsTip(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
@@ -55,12 +55,12 @@ var mistakes = []mistake{
 		{"replication/protocol/settings.go", "len(asked) == known", "len(asked) <= known"}}},
 	{name: "the first node after a stop sets the replicas", story: "TestOneNodeChangesNoSetting", edits: []edit{
 		{"replication/protocol/takeover.go", " && next.Holder == (head.Member{}) && next.Keep == (head.Keep{})", ""}}},
-	{name: "no phase with both voter sets", seed: 3857, edits: []edit{
+	{name: "no phase with both voter sets", story: "TestTheOldVotersConfirmNothing", edits: []edit{
 		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
 		{"replication/protocol/readindex.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 7002, edits: []edit{
+	{name: "new voters need not hold the log", story: "TestNewVotersHaveEvery", edits: []edit{
 		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
-	{name: "rule c with only r answers", seed: 4278, edits: []edit{
+	{name: "rule c with only r answers", story: "TestNodesThatRestartWaitForEveryVoter", edits: []edit{
 		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
@@ -72,16 +72,16 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
-	{name: "a lease timed from a retry", seed: 137, edits: []edit{
+	{name: "a lease timed from a retry", seed: 142, edits: []edit{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
-	{name: "an old leader adopts its successor's flushed tip", seed: 436, edits: []edit{
+	{name: "an old leader adopts its successor's flushed tip", seed: 469, edits: []edit{
 		{"replication/protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
 			m.leader.claimed.tip = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
-	{name: "a follower shows what it loaded from the bucket", seed: 360, edits: []edit{
+	{name: "a follower shows what it loaded from the bucket", seed: 379, edits: []edit{
 		{"replication/protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.publish(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
@@ -103,28 +103,28 @@ var mistakes = []mistake{
 		{"replication/protocol/rehearsal.go", " && l.head.Counter > r.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
 		{"replication/protocol/rehearsal.go", "r.read && l.head.Counter > r.counter && l.landedSent >= r.at", "l.head.Counter > r.counter"}}},
-	{name: "an expiry leaves its keys", seed: 17, edits: []edit{
+	{name: "an expiry leaves its keys", seed: 31, edits: []edit{
 		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
-	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
+	{name: "a key stays attached to a lease that it has left", seed: 13, edits: []edit{
 		{"kv/store/lease.go", "size); moves {", "size); moves && (kv != old || current == nil) {"}}},
-	{name: "a key is attached to a lease that is gone", seed: 20, edits: []edit{
+	{name: "a key is attached to a lease that is gone", seed: 31, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 2935, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 2992, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
-	{name: "acknowledging before the sync", seed: 2477, edits: []edit{
+	{name: "acknowledging before the sync", seed: 2532, edits: []edit{
 		{"replication/protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 682, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 840, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
-	{name: "a failed compare does not wait for what it saw", seed: 19, edits: []edit{
+	{name: "a failed compare does not wait for what it saw", seed: 20, edits: []edit{
 		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
-	{name: "a repeat takes a new id", seed: 47, edits: []edit{
+	{name: "a repeat takes a new id", seed: 48, edits: []edit{
 		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
-	{name: "an unknown outcome is called a refusal", seed: 32, edits: []edit{
+	{name: "an unknown outcome is called a refusal", seed: 37, edits: []edit{
 		{"replication/replica/origin.go", "if c.attemptsInDoubt == 0 {", `if c.attemptsInDoubt == 0 || r.Route().Leader == "" {`}}},
-	{name: "a resolved request is not fenced", seed: 231, edits: []edit{
+	{name: "a resolved request is not fenced", seed: 243, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
-	{name: "the key leases' clock runs fast", seed: 33, edits: []edit{
+	{name: "the key leases' clock runs fast", seed: 34, edits: []edit{
 		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replication/replica/decide.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
@@ -162,13 +162,13 @@ var mistakes = []mistake{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 40, edits: []edit{
 		{"storage/archive/sweep.go", "return o.Last <= h.Tip.Index", "return true"}}},
-	{name: "an inline chunk is folded without being uploaded", seed: 18, edits: []edit{
+	{name: "an inline chunk is folded without being uploaded", seed: 23, edits: []edit{
 		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
 	// Those that review found in real clusters, and that the simulation could not then see.
-	{name: "a deletion of nothing is resolved as applied", seed: 195, edits: []edit{
+	{name: "a deletion of nothing is resolved as applied", seed: 268, edits: []edit{
 		{"kv/store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
-	{name: "the permit lasts the node's own leader timeout", seed: 15547, edits: []edit{
+	{name: "the permit lasts the node's own leader timeout", story: "TestALeaderWithALongTimeoutSendsNothing", edits: []edit{
 		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"replication/protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
@@ -226,7 +226,7 @@ var mistakes = []mistake{
 		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
-	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 982, edits: []edit{
+	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 1123, edits: []edit{
 		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
 		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
@@ -322,19 +322,19 @@ var mistakes = []mistake{
 		{"replication/protocol/lead.go", "l.clearStall()", ""}}},
 
 	// Those of large values, which no state holds.
-	{name: "a decision goes ahead on a missing value", seed: 20, edits: []edit{
+	{name: "a decision goes ahead on a missing value", seed: 23, edits: []edit{
 		{"kv/store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
-	{name: "values of one length are taken to be equal", seed: 7, edits: []edit{
+	{name: "values of one length are taken to be equal", seed: 12, edits: []edit{
 		{"kv/store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
-	{name: "a loaded value is taken for its successor", seed: 1221, edits: []edit{
+	{name: "a loaded value is taken for its successor", seed: 1834, edits: []edit{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
-	{name: "a missing value is sent as the verdict on a large write", seed: 12, edits: []edit{
+	{name: "a missing value is sent as the verdict on a large write", seed: 23, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
-	{name: "a chunk's name ignores what it omits", seed: 323, edits: []edit{
+	{name: "a chunk's name ignores what it omits", seed: 363, edits: []edit{
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 5949, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 6179, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 16299, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 16929, edits: []edit{
 		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replication/replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
@@ -419,7 +419,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "(current || ", "(current || true || "}}},
 	{name: "a request for a seal is good until the next flush", story: "TestAnOldRequestForASealIsIgnored", edits: []edit{
 		{"replication/protocol/takeover.go", " && s.LostAt != 0 && s.LostAt == m.leaderLostAt()", ""}}},
-	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
+	{name: "a petition outlives its process", story: "TestAPetitionOfAnEarlierProcess", edits: []edit{
 		{"replication/protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
 		{"replication/protocol/ownrecord.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},

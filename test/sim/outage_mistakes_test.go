@@ -38,7 +38,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/voters.go", "asWanted && l.healthy(p)", "l.healthy(p)"}}},
 	{name: "a short stall ends the rehearsal of a node's vote", story: "TestANodeWithShortStallsGetsItsVote", edits: []edit{
 		{"replication/protocol/voters.go", " || l.wanted.Contains(p.member)", ""}}},
-	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 1, edits: []edit{noRehearsal}},
+	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 22, edits: []edit{noRehearsal}},
 	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
 		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
 	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{
@@ -51,7 +51,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
 	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{
 		{"replication/protocol/protocol.go", "min(m.storedTip().Index, m.settled)", "min(max(m.storedTip().Index, m.spill.through), m.settled)"}}},
-	{name: "a spilled chunk is not synced", seed: 113, edits: []edit{
+	{name: "a spilled chunk is not synced", seed: 119, edits: []edit{
 		{"storage/archive/spill.go", "err := f.Sync()", "err := error(nil)"}}},
 	{name: "a follower that cannot spill goes on taking entries", story: "TestAFollowerThatCannotSpill", edits: []edit{
 		{"replication/protocol/follow.go", "!m.spillStuck() && ", ""}}},

@@ -24,11 +24,11 @@ var successionMistakes = []mistake{
 		{"replication/protocol/succession.go", " && l.quorumIndex(l.head.Voters) >= max(l.opening, newest.Tip.Index)", ""}}},
 	{name: "the voters change under an open line", story: "TestTheVotersDoNotChangeUntil", edits: []edit{
 		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}, noRehearsal}},
-	{name: "a bound leader's word closes its epoch", seed: 1008, edits: []edit{
+	{name: "a bound leader's word closes its epoch", story: "TestALeaderThatMayHaveAnHeirDoesNot", edits: []edit{
 		{"replication/protocol/takeover.go", " && !m.bound()", ""}}},
 	{name: "a voter seals for an heir though the line is shut", story: "TestAVoterThatMissedTheShuttingOfTheLine", edits: []edit{
 		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
-	{name: "an heir takes one seal too few", seed: 2026, edits: []edit{
+	{name: "an heir takes one seal too few", seed: 2028, edits: []edit{
 		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
 	{name: "an heir seals only the present epoch", story: "TestVotersThatHaveSealedForALateTurn", edits: []edit{
 		{"replication/protocol/takeover.go", "= a.turn-1,", "= 0,"}}},

@@ -404,7 +404,9 @@ func TestALeaderOutlastsAFollowerThoughTheBucketAnswersNoListing(t *testing.T) {
 		leader, follower, epoch := w.holder(), w.follower(), w.head.Epoch
 		setWeather(weather{ignoresLists: true}, w.nodes...)
 		follower.kill()
-		w.runFor(30 * second)
+		w.runFor(10 * second)
+		w.expect(len(leader.process.head.Voters) == 2, "the leader has taken in the change of the voters")
+		w.runFor(20 * second)
 		w.expect(w.head.Epoch == epoch, "the leader has kept its lease")
 		w.awaitService(second, leader)
 		w.clearWeather()

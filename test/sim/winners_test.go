@@ -194,7 +194,8 @@ func TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce(t *testing.T) 
 // Its bid was over a later head than the other's, so the other's head does not tell it that it has lost. It
 // hears late that it has won, and by then it has helped the other to confirm writes, which its own log of that epoch would lack.
 func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t *testing.T) {
-	tell(t, rollbackPlan(3), func(w *world) {
+	// Only about one telling in ten has the order that would lose them.
+	tellTimes(t, 6**tellings, rollbackPlan(3), func(w *world) {
 		w.afterRenewal()
 		old, last := w.holder(), w.head
 		late, other := w.others(old)[0], w.others(old)[1]
