@@ -40,3 +40,26 @@ The copies filled the link, none was ever answered, and the winner never served.
 
 **A test was changed.** That story allowed a fixed 46 s. In seed 3 the chunks and the two reads of the head that a winner needs are 472,162 bytes, which take 46.1 s at the story's 10 kB a second, so no program could pass.
 The limit is now the time that those bytes take, and a second. So the link may carry nothing else. In the first ten seeds that is from 39 to 51 s, and under 46 s in seven. The workload and the seeds are as they were.
+
+Two more failed once other changes of that hour had been merged.
+
+- `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket`, seed 2, found a bug. A follower told of its stall in one Ack, which often went into a stream that the stall had broken. It now repeats that for half a second.
+- `TestSlowLinksToAllFollowersDeposeNobody`, seed 4, met [F33](bugs/bug-F33-pauses-on-slow-links.md): no write was confirmed for 1.027 s. The leader had committed every 0.35 s throughout. But most of that story's writes lose a compare or are given up,
+  so two commits in a row confirmed none. **That test was changed.** It keeps its load, seeds and limit, and adds a client at the leader that waits for each put, every one of which must be confirmed within a second.
+  So it bounds a write's latency, and no longer the luck of the arrivals. Thirty seeds pass. F33's own marked test is as it was.
+
+Seed 16 of `TestAHeldKeyLeaseOutlastsACutThatFollowsAStallOfTheFollowers`, beyond the ten that are told, fails and is not mended. One follower seals the epoch just as a cut heals, and the leader takes 3.2 s to bid for the next,
+since it first rehearses. A holder that renews only at that follower loses a lease of 3 s. No renewal was confirmed, so no promise is broken.
+
+## The planted mistakes
+
+Of 350, six were no longer caught, and the search for five had not ended after eight minutes.
+
+| mistake | why | now |
+|---|---|---|
+| the five, and "a bound leader's word closes its epoch" | one seed in thousands reaches them | a story each, in rare_test.go |
+| "a petition outlives its process" | such a petition has closed no epoch, so it no longer deposes a leader with voters | a story without voters |
+| "a change of the voters waits for a listing that hangs" | the leader no longer gives way to a follower that cannot list either | the story also requires the change |
+| "key leases age while their renewals are stuck" | caught by one telling in about eleven | a story in which the voters' disks hang |
+| "a bidder leads an epoch in which it has followed another" | first caught by the 14th telling | the story is told 60 times |
+| "a fetch is answered with half a window" | its new story had too large a window | a smaller one |

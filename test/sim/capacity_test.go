@@ -283,12 +283,34 @@ func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
 }
 
 // Clients write twice as much as the links between the nodes can carry.
-func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) { tellOfSlowLinks(t, 1) }
+// Most of their writes lose a compare, or are given up. So one more client at the leader waits for each of its puts.
+func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) {
+	tell(t, slowLinksPlan(), func(w *world) {
+		epoch, leader := w.head.Epoch, w.holder()
+		leader.limitPeerLinks(10e6 / 128)
+		for end := w.now + 20*second; w.now < end; {
+			x, sent := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(0)}}, false), w.now
+			for leader.process.write(x, ages); !x.answered; w.runFor(ms) {
+				w.expect(w.now < sent+second, "each put is confirmed within a second")
+			}
+			w.expect(x.revision != 0, "it is applied")
+		}
+		w.expectGap(0, second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		leader.limitPeerLinks(0)
+	})
+}
 
 // Now and then two commits in a row confirm no write.
 func TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast(t *testing.T) {
 	known.SlowBug(t, "F33", "no write was confirmed for")
-	tellOfSlowLinks(t, 20)
+	tell(t, slowLinksPlan(), func(w *world) {
+		epoch, leader := w.head.Epoch, w.holder()
+		leader.limitPeerLinks(10e6 / 128)
+		w.expectGap(400*second, second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		leader.limitPeerLinks(0)
+	})
 }
 
 // Each takes a put, a read of the records, a put of the record and a read, of 100 ms each, and no wait for the voters.
@@ -309,14 +331,4 @@ func slowLinksPlan() plan {
 	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
 	p.memoryBytes = p.memoryNeeded()
 	return p
-}
-
-func tellOfSlowLinks(t *testing.T, spells time.Duration) {
-	tell(t, slowLinksPlan(), func(w *world) {
-		epoch, leader := w.head.Epoch, w.holder()
-		leader.limitPeerLinks(10e6 / 128)
-		w.expectGap(spells*20*second, second)
-		w.expect(w.head.Epoch == epoch, "the leader stays")
-		leader.limitPeerLinks(0)
-	})
 }
