@@ -43,7 +43,7 @@ The limit is now the time that those bytes take, and a second. So the link may c
 
 Two more failed once other changes of that hour had been merged.
 
-- `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket`, seed 2, found a bug. A follower told of its stall in one Ack, which often went into a stream that the stall had broken. It now repeats that for half a second.
+- `TestAnAbandonedKeyLeaseEndsAtALeaderThatServesThroughTheBucket`, seed 2, found a bug. A follower told of its stall in one Ack, which often went into a stream that the stall had broken. Each Ack now has the sum of its stalls.
 - `TestSlowLinksToAllFollowersDeposeNobody`, seed 4, met [F33](bugs/bug-F33-pauses-on-slow-links.md): no write was confirmed for 1.027 s. The leader had committed every 0.35 s throughout. But most of that story's writes lose a compare or are given up,
   so two commits in a row confirmed none. **That test was changed.** It keeps its load, seeds and limit, and adds a client at the leader that waits for each put, every one of which must be confirmed within a second.
   So it bounds a write's latency, and no longer the luck of the arrivals. Thirty seeds pass. F33's own marked test is as it was.
