@@ -137,7 +137,9 @@ func (a *Archive) findIndexAfter(ctx context.Context, indexes []bucket.Object, t
 // findIndexBeyond returns the end of an index that begins after a gap, or the zero Position. The retention may have deleted
 // what went on from h's tip. An index of an abandoned branch is older than that tip, or is behind a recovery's jump.
 func (a *Archive) findIndexBeyond(ctx context.Context, indexes []bucket.Object, h *head.Head) (entry.Position, error) {
-	beyond := func(l objname.Parsed) bool { return l.First > h.Tip.Index+1 && l.Writer >= max(h.Tip.Epoch, h.Recovered) }
+	beyond := func(l objname.Parsed) bool {
+		return l.First > h.Tip.Index+1 && l.Writer >= max(h.Tip.Epoch, h.Recovered)
+	}
 	_, last, err := a.findIndex(ctx, indexes, beyond, func(c layout) bool {
 		return c.Wall >= tipWall(h) && !entry.JumpedAhead(c.Last.Revision, h.Tip.Revision)
 	})
