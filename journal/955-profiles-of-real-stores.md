@@ -33,3 +33,19 @@ For S3 Express, AWS's claim is the usual time, and the measured p99 is the tail.
 | **Spells that add one draw to every request** | It is the simplest thing that copies cannot hide. |
 | Real TLS and name lookups in the emulator | Every test would need a certificate. A delay on each new connection has the same effect, and lookups are tested in `bucket/internal/remote`. |
 | Listings that slow down with each delete marker | No figure was found. `listLatency` gives a slow listing. |
+
+## First runs
+
+Six fault stories passed once on each profile: a killed leader, one paused past its lease, one cut off in five ways, a killed node with an empty disk, all nodes killed at once, and a slow bucket.
+Only the stories that have the usual load take the profile.
+
+`bench failover --scale 0.002 --rate 100 --rounds 5 --faults kill`, with all four running at once on three cores. Trust only the large differences: these are not figures for a fleet.
+
+| the longest gap in writes after a kill | median | worst |
+|---|---|---|
+| the defaults | 0.29 s | 0.35 s |
+| `s3` | 0.24 s | 0.69 s |
+| `gcs` | 1.48 s | 1.56 s |
+| `s3-express` | 0.11 s | 0.39 s |
+
+`gcs` has the latencies of `s3`, so what slows it is most likely the limit of one write a second to the head.
