@@ -1,14 +1,15 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 )
@@ -48,16 +49,40 @@ func (m *member) checkIdentity(ctx context.Context) error {
 	return err
 }
 
-// readOwnRecords leaves out the records of an adopted copy's nodes, whose marks would speak against this node's
-// own bucket for good. Those from before a move have another identity too, and stay.
-func (m *member) readOwnRecords(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
-	records, err := m.archive.ReadNodesBeyond(ctx, h, except)
-	if slices.ContainsFunc(records, func(n head.Node) bool { return m.isOtherIdentity(n.Identity) && n.Seen.Check(h) != nil }) {
-		if failure := m.checkIdentity(ctx); !head.IsLoss(failure) {
-			err = cmp.Or(err, failure)
-		}
+// lookAtHome makes a look that may find signs of a later head. Those of an adopted copy would speak against this
+// node's own bucket for good, so a look that finds any counts only if the bucket is shown to have this node's identity.
+// It is then made again, since the endpoint may have led to the copy until just before that was shown.
+func lookAtHome[T any](ctx context.Context, m *member, look func() (T, error), hasSigns func(T) bool) (none T, _ error) {
+	if found, err := look(); !hasSigns(found) {
+		return found, err
 	}
-	return slices.DeleteFunc(records, func(n head.Node) bool { return n.Identity != 0 && n.Identity == m.otherHome.Load() }), err
+	if err := m.checkIdentity(ctx); err != nil {
+		return none, fmt.Errorf("cannot tell whether the signs of a later head are this cluster's: %v", err) // not wrapped: only the head halts a node
+	}
+	return look()
+}
+
+// traceAtHome is lookAtHome for a look that finds an entry which was made or flushed later.
+func (m *member) traceAtHome(ctx context.Context, look func() (entry.Position, error)) (entry.Position, error) {
+	return lookAtHome(ctx, m, look, func(found entry.Position) bool { return found.Index != 0 })
+}
+
+// traceTailAtHome is lookAtHome for a look that also finds the chunks after a tip.
+func (m *member) traceTailAtHome(ctx context.Context, look func() (entry.Position, []bucket.Object, error)) (protocol.Traces, error) {
+	return lookAtHome(ctx, m, func() (t protocol.Traces, err error) {
+		t.Made, t.Tail, err = look()
+		return t, err
+	}, func(t protocol.Traces) bool { return t.Made.Index != 0 })
+}
+
+// readOwnRecords leaves out the records of an adopted copy's nodes. Those from before a move have another identity too, and stay.
+func (m *member) readOwnRecords(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
+	return lookAtHome(ctx, m, func() ([]head.Node, error) {
+		records, err := m.archive.ReadNodesBeyond(ctx, h, except)
+		return slices.DeleteFunc(records, func(n head.Node) bool { return n.Identity != 0 && n.Identity == m.otherHome.Load() }), err
+	}, func(records []head.Node) bool {
+		return slices.ContainsFunc(records, func(n head.Node) bool { return m.isOtherIdentity(n.Identity) && n.Seen.Check(h) != nil })
+	})
 }
 
 // refuseStranger returns a head.Loss if h, which the bucket has just given, does not go on from what this node has committed.

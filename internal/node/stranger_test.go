@@ -9,7 +9,9 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
@@ -23,11 +25,71 @@ func TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica(t *testing.T) {
 	ahead := head.Node{Member: head.Member{Name: "ahead"}, Identity: other.ID, Seen: h.Mark()}
 	ahead.Seen.Counter += 9
 	failure := m.archive.PutNode(t.Context(), ahead)
-	for _, want := range []int{1, 0} { // at first it may be from before a move
-		if records, err := m.readOwnRecords(t.Context(), h, ""); len(records) != want || errors.Join(failure, err) != nil {
+	for i, want := range []int{1, 0, 0} { // at first it may be from before a move, and the read that finds the copy out fails
+		if records, err := m.readOwnRecords(t.Context(), h, ""); len(records) != want || failure != nil || (err != nil) != (i == 1) {
 			t.Errorf("got %d records, not %d: %v, %v", len(records), want, failure, err)
 		}
 		_, failure = m.bucket.Put(t.Context(), objname.Folder(objname.IdentityPrefix, h.Cluster)+"record", other.Encode(), bucket.Condition{})
+	}
+}
+
+// Either way the read of the identity does not show that the records were a copy's.
+func TestACopysRecordIsKeptFromTheReplicaThoughItsIdentityIsNotRead(t *testing.T) {
+	for _, leadsHome := range []bool{false, true} {
+		m := joinAlone(t)
+		defer m.log.Close()
+		h, spy := m.head.Load(), &archivetest.Spy{Bucket: m.bucket.(*memory.Bucket), Requests: map[string]int{}}
+		ahead := head.Node{Member: head.Member{Name: "ahead"}, Identity: m.identity + 1, Seen: h.Mark()}
+		ahead.Seen.Counter += 9
+		archivetest.Must(0, m.archive.PutNode(t.Context(), ahead))
+		m.archive = archive.New(spy, archive.Options{})
+		spy.Intercept(func(_, name string) error {
+			switch {
+			case name != objname.Identity(h.Cluster):
+				return nil
+			case leadsHome:
+				return m.bucket.Delete(t.Context(), objname.Node(h.Cluster, ahead.Name))
+			}
+			return bucket.ErrDenied
+		})
+		if records, err := m.readOwnRecords(t.Context(), h, ""); len(records) > 0 || (err == nil) != leadsHome {
+			t.Errorf("got %d records: %v", len(records), err)
+		}
+	}
+}
+
+func TestOnlyAChunkInTheNodesOwnBucketShowsALaterLeader(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	h, other := *m.head.Load(), head.Identity{ID: m.identity + 1}
+	l := archivetest.NewLeaderOf(t, h.Cluster, archivetest.Small, archive.Policy{})
+	h.Manifest, h.Epoch = l.Latest.Manifest, l.Latest.Epoch
+	l.TakeOver()
+	l.Run(1, 1)
+	for _, name := range l.Names(objname.ChunksPrefix) {
+		archivetest.Must(m.bucket.Put(t.Context(), name, l.Contents(name), bucket.Condition{}))
+	}
+	for _, atHome := range []bool{true, false} {
+		e, answers := (*env)(m), 0
+		check := func(made entry.Position, err error) {
+			if answers++; (made.Index != 0) != atHome || (err == nil) != atHome {
+				t.Errorf("at home: %t, but it has found %v: %v", atHome, made, err)
+			}
+		}
+		e.requests, m.inbox, m.stepping = nil, nil, true // so the answers wait in the inbox
+		e.TraceSuccessor(h, nil, check)
+		e.TraceNext(h, func(found protocol.Traces, err error) { check(found.Made, err) })
+		e.TraceTail(h, 0, func(found protocol.Traces, err error) { check(found.Made, err) })
+		for _, request := range e.requests {
+			request(t.Context())
+		}
+		for _, answer := range m.inbox {
+			answer()
+		}
+		if answers != 3 {
+			t.Errorf("%d answers", answers)
+		}
+		archivetest.Must(m.bucket.Put(t.Context(), objname.Identity(h.Cluster), other.Encode(), bucket.Condition{}))
 	}
 }
 

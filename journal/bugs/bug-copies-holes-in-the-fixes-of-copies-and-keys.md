@@ -48,3 +48,8 @@ The cost is the one that the second reading named: a node that slept while its o
 
 `TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL` is no longer marked. `TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther` demanded the opposite of a run that looks the same, so both could not pass.
 It now demands that the sleeper asks for a restart, and serves after one. Its other claims are as they were: the sleeper stops no other node, and every key is kept.
+
+**A copy's chunks could halt a node for good.** `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed/adopted` failed once by chance. Back at home, all three nodes stayed halted, since "a later head had epoch 5", which only the copy ever had.
+The logs do not say by which way that mark came, and there were three. The looks for a later leader's chunks and indexes never asked whose bucket they had read. The copy's records were passed on if the read of the identity failed, or if the endpoint led home just before it.
+Now each look that finds such a sign reads the identity, fails unless that is the node's own, and is then made again. A look that finds nothing, as in an ordinary takeover, costs what it did.
+`TestOnlyAChunkInTheNodesOwnBucketShowsALaterLeader` and `TestACopysRecordIsKeptFromTheReplicaThoughItsIdentityIsNotRead` in internal/node fail without that.
