@@ -29,3 +29,6 @@ The flag is in the identity and not in the head, because a recovery makes a head
 A ledger that was deleted before the upgrade stays unknown. So does one that is deleted together with the identity, once that has been written again; until then the command names the identity.
 
 The test is no longer marked. `TestALeaderCompletesTheIdentityOfAnEarlierRelease` is new. `TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated` counted all objects, and now counts those under identity/.
+
+**A test that this changed.** `TestARebuildCanBeInterruptedAtEachOfItsRequests` demands that a recovery changes no object but the head. A recovery has always written the ledger, but the test's bucket used to have none beforehand, so it was not compared.
+With a ledger from the start, the test failed on every run. It now demands that the ledger is still sound, has grown, and ends beyond the recovered cluster's revision. Every other object is compared as before.

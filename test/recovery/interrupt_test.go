@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
 	"github.com/cairn-kv/cairn/internal/tool/recovery"
 )
@@ -173,9 +174,18 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 		t.Fatalf("interrupted at request %d: %v", at, report.Damaged)
 	}
 	for name := range first {
-		if name != "head" && !unchanged(name) {
+		if name != "head" && name != objname.Ledger && !unchanged(name) {
 			t.Fatalf("interrupted at request %d: %s has been deleted or changed", at, name)
 		}
+	}
+	// A recovery takes its revisions from the ledger, which may only grow.
+	data, _, err := objects.Get(ctx, objname.Ledger)
+	check(err)
+	ledger, err := head.DecodeLedger(data)
+	check(err)
+	was, err := head.DecodeLedger(first[objname.Ledger])
+	if check(err); ledger.Next <= max(was.Next, state.Position().Revision) {
+		t.Fatalf("interrupted at request %d: the ledger has gone from %v to %v, and the cluster is at %v", at, was, ledger, state.Position())
 	}
 	return finished
 }
