@@ -34,3 +34,6 @@ Voters that were cut off, as in last-1, votes-2 and votes-3, add nothing, and ne
 The clock does jump. Renewals count from as far as it may yet jump, so none is shortened, and the jump waits 250 ms for the renewals that sat at the paused nodes.
 A holder whose node is paused now loses time as it does when only that node is paused. Three more stories and three planted mistakes are in test/sim/leaseclock_test.go.
 The mistake "key leases age at a leader that is cut off" follows the code, and is still caught.
+
+**Seen, and not fixed.** With `-tellings 40`, seed 16 of `TestAHeldKeyLeaseOutlastsACutThatFollowsAStallOfTheFollowers` ended the held lease, and did so too with the added time switched off.
+After the cut heals, the leader has a quorum with one follower. The other is dropped, and serves again only 3.5 s later, after a new epoch. The lease of 3 s ages meanwhile.
