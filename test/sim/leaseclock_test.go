@@ -202,6 +202,8 @@ func init() {
 			{"replication/replica/absence.go", "if r.VotersWereStalled(a.began) {", "if true {"}}},
 		mistake{name: "a stall counts though the bucket was out", story: "TestAKeyLeaseAgesOnlyForStalls", edits: []edit{
 			{"replication/replica/absence.go", "a.owed += a.seen", "a.owed += a.seen + a.unseen"}}},
+		mistake{name: "a renewal allows for a cut that has been forgotten", story: "TestAKeyLeaseThatIsRenewedAsALongCutEnds", edits: []edit{
+			{"replication/replica/absence.go", "r.deadlines.ClockMayGain = a.owed.Milliseconds() + 1", ""}}},
 		mistake{name: "a stall shortens the renewals that were confirmed in it", story: "TestARenewalDuringAStall", edits: []edit{
-			{"replication/replica/absence.go", "(a.unseen + a.seen + a.owed).Milliseconds()", "0"}}})
+			{"replication/replica/absence.go", "(mayCount + a.owed).Milliseconds()", "0"}}})
 }

@@ -28,11 +28,13 @@ func (r *Replica) noteAbsence(missed time.Duration) {
 	if a.began == 0 {
 		a.began, a.headSeenAt = r.now.Instant, r.now.Instant
 	}
+	a.unseen += missed
 	// It looks each second, so for the rest of a longer wait the bucket was out.
-	if a.unseen = min(a.unseen+missed, r.BucketTimeout/2); r.HeadSeenAt() > a.headSeenAt {
-		a.seen, a.unseen, a.headSeenAt = a.seen+a.unseen, 0, r.HeadSeenAt()
+	mayCount := a.seen + min(a.unseen, r.BucketTimeout/2)
+	if r.HeadSeenAt() > a.headSeenAt {
+		a.seen, a.unseen, a.headSeenAt = mayCount, 0, r.HeadSeenAt()
 	}
-	r.deadlines.ClockMayGain = (a.unseen + a.seen + a.owed).Milliseconds() + 1
+	r.deadlines.ClockMayGain = (mayCount + a.owed).Milliseconds() + 1
 }
 
 // settleAbsence adds or forgets that time, once a quorum is heard again.
