@@ -111,6 +111,7 @@ A damaged layer is merged into the next snapshot of its line, from the nodes' ca
 ## A checkpoint of the keys on each voter's disk
 
 It is an outline in a local file, tied to the history by its position, with the log kept from there on. It is a cache, and proves nothing in a vote.
+As built, a trail of summaries stands in for most of that log: [920](920-a-checkpoint-on-each-disk.md).
 
 ## Nodes that keep only what they need
 
