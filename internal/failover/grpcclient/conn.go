@@ -215,7 +215,7 @@ func (c *Conn) readHeaders(id uint32, fragment []byte, whole bool) error {
 	if _, err := c.decoder.Write(fragment); err != nil || !whole {
 		return err
 	}
-	if err := c.decoder.Close(); err != nil || !c.trailers.last {
+	if err := c.decoder.Close(); err != nil || !c.trailers.last && !c.trailers.beginErrorPage() {
 		return err
 	}
 	if s := c.find(id); s != nil {

@@ -61,10 +61,13 @@ func (c *Conn) writeHeaders(s *stream, fields []string) {
 type trailers struct {
 	last          bool // these headers end it
 	code, message string
+	httpStatus    string
 }
 
 func (t *trailers) note(h hpack.HeaderField) {
 	switch h.Name {
+	case ":status":
+		t.httpStatus = h.Value
 	case "grpc-status":
 		t.code = h.Value
 	case "grpc-message":
@@ -72,10 +75,27 @@ func (t *trailers) note(h hpack.HeaderField) {
 	}
 }
 
+// beginErrorPage reports whether a balancer is answering for itself, so that what follows is not gRPC.
+func (t *trailers) beginErrorPage() bool {
+	return t.code == "" && t.httpStatus != "" && t.httpStatus != "200" && t.httpStatus[0] != '1'
+}
+
+// pageError has a code that leaves a write in doubt, since the balancer may have passed it on.
+func (t *trailers) pageError() error {
+	code := codes.Internal
+	switch t.httpStatus {
+	case "429", "502", "503", "504":
+		code = codes.Unavailable
+	}
+	return status.Errorf(code, "cairn: a balancer or another server has answered with HTTP status %.3s", t.httpStatus)
+}
+
 // err returns io.EOF for a call that has succeeded.
 func (t *trailers) err() error {
 	code, err := strconv.ParseUint(t.code, 10, 32)
 	switch {
+	case t.beginErrorPage():
+		return t.pageError()
 	case err != nil:
 		return errNoStatus
 	case codes.Code(code) == codes.OK:
