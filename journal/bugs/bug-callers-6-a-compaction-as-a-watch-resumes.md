@@ -13,3 +13,8 @@ Package `client` and the proxy mark the watches that they resume, so theirs go o
 ## It happens with etcd too
 
 `TestTheGoClientsQuietWatchEndsIfEtcdCompactsAsItResumes` in test/compat/clients shows it with etcd 3.7.4, where any compaction since the watch's last response is enough. The client does not mark a watch that it resumes.
+
+## Second reading
+
+**It stands,** and the test against etcd 3.7.4 passes. The one idea against it was to hold a compaction back until the watches of a stream that has ended are back. Nothing bounds how long that takes, and
+once the compaction is confirmed, promise 6 demands the error of the very same request.

@@ -22,3 +22,8 @@ The client repeats a call that is not idempotent, and reports only the last atte
 Two programs with the same user each grant a lease for 60 s, and the store fills between the two. Or one program does, its answer is lost behind a balancer, the store fills, and its client repeats the grant.
 The client marks no repeat, and may send it on any connection, so the nodes get the same requests in both runs. Promises 17 and 72 demand `database space exceeded` for the second request of the first run.
 To doubt only a grant that follows an unused lease of the same TTL changes nothing, since the first run has such a lease too.
+
+## Second reading
+
+**It stands,** and the test against etcd 3.7.4 passes. It raises etcd's alarm by hand, which refuses a grant just as a full store does. The one idea against it was to answer the repeat with the unused lease.
+In the first run two programs would then share a lease, and either could end the other's keys.

@@ -26,3 +26,10 @@ unlocks and locks again with one lease. etcd serves that script, and promises 17
 `TestALateLockWithoutAnIDTakesAPlaceOnEtcdAndCairn` and `TestALateCampaignWithoutAnIDUndoesAProclamationOnEtcdAndCairn` in test/compat/clients.
 
 The same holds if each call has an id of its own and both ids have one revision, since nothing then says which was made first. A caller avoids that by repeating or resolving the first id.
+
+## Second reading
+
+**The proof stands** for a call without an id, and for two ids with one revision. Both tests against etcd 3.7.4 pass.
+
+It does not cover a later id that has a higher revision than the late one. A node could then refuse the late call, if it remembered that revision for every place that was given up. That would narrow the bug and not end it,
+since a caller whose first call got no answer has seen no newer revision. It was not built.

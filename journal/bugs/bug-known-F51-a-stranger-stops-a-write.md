@@ -46,3 +46,14 @@ If he is, and the write is applied, "never" is false in run 1, against promise 2
 With the write itself in place of `Resolve`, the choice is between this bug and a write that is applied twice.
 
 The one way out is to refuse plain ids while there are users, which also ends promise 101. A name in the id makes the two runs differ.
+
+## Second reading
+
+**The proof stands.** The one answer that it leaves out, to tell Bob that the outcome is unknown, is the attempt above, and leaves every honest sender of a plain id in doubt. No state that a node could keep makes the two runs differ.
+It needs a user of the cluster who has read the id, and every answer stays true.
+
+**The lease's id was a bug of its own, and is fixed:** see [961](../961-a-spare-lease-id.md). It held for named ids too, as the attempt suspected.
+
+**A name does not avoid all of it.** If Bob applies any write under the same nonce, Alice's write is still applied. But if hers is lost or refused, she is no longer told "never": she gets `PermissionDenied`, and stays in doubt.
+The manual has a caller add the name to an id that was sent without one, so Bob's record may be her own copy, taken for another user. Those are two runs with the same bytes again, and "never" is false in one.
+`TestAStrangerDoesNotLeaveTheSenderOfANamedIDInDoubt` is marked.

@@ -19,3 +19,11 @@ etcd itself never sends one, since it lets a watch outlive its permission, so th
 
 The client's code (v3.7.4, `watch.go`) leaves a server no way round. A response reaches a running watch with an error only if it has `canceled` or a compact revision. One that has `canceled` alone closes the channel, and is not passed on.
 One with a compact revision is reported as a compaction, whatever its reason says. One with `created` goes to the watch that is next to be created. Fragments merge only their events, so they cannot mix these cases.
+
+## Second reading
+
+**It is the client's bug, but it does not happen with etcd.** The test alters etcd's response, and so shows only what the client does with a reason. etcd never cancels a running watch for these causes, so a user meets this with Cairn alone.
+It must not be listed as happening with etcd too.
+
+The argument from the client's code stands, with one case that it misses. A response with both `created` and `canceled` is passed to the running watch whose id it has, with its reason. But that happens only while another watch is waiting to be created,
+and it ends that one, so it is no way round.

@@ -22,3 +22,8 @@ That callers on loopback are trusted while authentication is off stays as it is,
 
 So a server can close this, but only by departing from etcd in three responses and by breaking the scrapers that are set up for etcd. It was not kept. What leaks is two counters, and never a key, a value or a name.
 To keep them from strangers, require client certificates with `--client-cert-auth`, and keep the HTTP port private.
+
+## Second reading
+
+**The attempt is fairly reported, but it is no proof.** A node can tell a stranger from a user, and the patch shows that. Promise 17 allows differences that are listed, and `/metrics` is open by a documented choice.
+So this is a decision to do as etcd does, and a sound one: the cure breaks scrapers and clients, and the leak is two counters. It stays among Cairn's own open bugs. It is not one that no program could notice, nor another program's.

@@ -15,3 +15,12 @@ In another run the holder lives, and the network delivers the answer at *E* − 
 So the lease ends at *E* in the second run too, before *T* has passed since the answer arrived. That holds for any margin and any *T* above zero.
 
 A proxy that took off its own delay would shorten one leg of the way, and leave the argument as it is. Only the holder can measure the whole way: a lease does last *T* from when its renewal was *sent*.
+
+## Second reading
+
+**The proof stands for a node, and for etcd's own clients.** It does not cover package `client`, which runs in the holder and so can measure the whole round trip.
+
+That was tried ([the patch](bug-known-N40-client-takes-off-the-round-trip.patch)): the package takes what the round trip took beyond 200 ms off the TTL. It cannot tell a slow way back from a node that held the renewal, as one does through a failover.
+The patch's test has a node hold the renewal of a 2 s lease for 1.3 s. It passes without the change, and with it the holder is told that its live lease has ended. Any failover would also shorten TTLs, which is N33. It was not kept.
+
+**Left to try,** for that package alone: a node says how long it held each renewal, or the package renews again in place of passing a slow answer on.
