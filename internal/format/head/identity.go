@@ -16,6 +16,9 @@ type Identity struct {
 	Modified int64  `json:"modified"`
 	// File, in a directory, tells the anchor from any copy of it, wherever the directory is renamed to or mounted.
 	File string `json:"file,omitempty"`
+	// Created, in a directory, is the Unix time in milliseconds at which the anchor's file was created, if the file system says.
+	// Unlike File it outlasts a change of owner or device, so another time shows a copy.
+	Created int64 `json:"created,omitempty"`
 	// HasLedger says that the prefix has been given a Ledger, so that one which is missing has been lost.
 	HasLedger bool `json:"has_ledger,omitempty"`
 	// Endpoints are known to lead to this very store, oldest first. An identity that an earlier release wrote has none.

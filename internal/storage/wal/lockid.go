@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/base/birth"
 )
 
 // LockID identifies the lock that the log holds on its directory. Both results are 0 if there is no telling.
@@ -25,7 +27,7 @@ func (l *Log) LockID() (file, held uint64) {
 	stat := info.Sys().(*syscall.Stat_t)
 	// A copy that replaces a deleted file may get that file's inode, but not its time of creation.
 	// The device is left out, because its number may change when the machine restarts.
-	file = xxhash.Sum64(fmt.Append(nil, stat.Ino, createdNanos(lock.File)))
+	file = xxhash.Sum64(fmt.Append(nil, stat.Ino, birth.Nanos(lock.File)))
 	if boot := bootID(); boot != "" {
 		held = xxhash.Sum64(fmt.Append(nil, boot, stat.Dev, file))
 	}

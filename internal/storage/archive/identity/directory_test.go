@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/file"
+	"github.com/cairn-kv/cairn/internal/base/birth"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
@@ -84,7 +86,7 @@ func TestALeaderCompletesTheIdentityOfAnEarlierRelease(t *testing.T) {
 	dir, ctx := newDirectory(t), t.Context()
 	a := openDirectory(dir + "/old")
 	earlier := Must(head.DecodeIdentity(Must(os.ReadFile(dir + "/old/" + objname.Identity(homeCluster)))))
-	earlier.File, earlier.HasLedger = "", false
+	earlier.File, earlier.Created, earlier.HasLedger = "", 0, false
 	Must(a.Bucket().Put(ctx, objname.Identity(homeCluster), earlier.Encode(), bucket.Condition{}))
 	Must(0, a.Bucket().Delete(ctx, objname.Ledger))
 	Must(0, errors.Join(revisions.Verify(ctx, a, homeCluster), Complete(ctx, a, homeCluster, earlier.ID), revisions.Verify(ctx, a, homeCluster)))
@@ -95,4 +97,30 @@ func TestALeaderCompletesTheIdentityOfAnEarlierRelease(t *testing.T) {
 	}
 	Must(0, os.Rename(dir+"/old", dir+"/new"))
 	Must(adopt(openDirectory(dir+"/new"), AdoptOptions{}))
+}
+
+func TestACopyOfADirectoryIsToldThoughItHasTheSamePathAndTimes(t *testing.T) {
+	dir, ctx := newDirectory(t), t.Context()
+	f := Must(os.Open(dir + "/old/head"))
+	defer f.Close()
+	if birth.Nanos(f) == 0 || runtime.GOOS != "linux" {
+		t.Skip("this file system does not keep a time of creation that no copy has")
+	}
+	time.Sleep(20 * time.Millisecond) // files are dated by the kernel's ticks
+	for _, anchor := range Must(filepath.Glob(dir + "/old/identity/*/anchor*")) {
+		Must(0, os.Chown(anchor, os.Getuid(), os.Getgid())) // as Kubernetes does at each mount
+	}
+	Must(Read(ctx, openDirectory(dir+"/old"), homeCluster))
+
+	Must(0, os.Rename(dir+"/old", dir+"/elsewhere"))
+	copyDirectory(dir+"/elsewhere", dir+"/old")
+	a := openDirectory(dir + "/old")
+	if _, err := Read(ctx, a, homeCluster); !errors.Is(err, ErrCopy) {
+		t.Fatal("a node may run on the copy:", err)
+	}
+	if _, err := adopt(a, AdoptOptions{}); !errors.Is(err, ErrOriginalOpen) {
+		t.Error("it is adopted unasked:", err)
+	}
+	Must(adopt(a, AdoptOptions{AssumeNoOriginal: true}))
+	Must(Read(ctx, a, homeCluster))
 }

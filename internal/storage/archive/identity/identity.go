@@ -125,7 +125,7 @@ func Complete(ctx context.Context, a *archive.Archive, cluster, id uint64) error
 }
 
 func (s *storedIdentity) complete(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
-	if s.ID != id || s.HasLedger && s.File == fileOf(a, s.Anchor) {
+	if s.ID != id || s.HasLedger && s.File == fileOf(a, s.Anchor) && (s.Created != 0 || createdOf(a, s.Anchor) == 0) {
 		return nil
 	}
 	next, err := s.completed(ctx, a, s.Identity)
@@ -137,6 +137,7 @@ func (s *storedIdentity) complete(ctx context.Context, a *archive.Archive, clust
 
 // completed returns next, which is to be put in place of s, with its anchor's file and a ledger. It replaces no ledger that was lost, since that would hide the loss.
 func (s *storedIdentity) completed(ctx context.Context, a *archive.Archive, next head.Identity) (head.Identity, error) {
+	next.Created = cmp.Or(createdOf(a, next.Anchor), next.Created)
 	if next.File, next.HasLedger = fileOf(a, next.Anchor), true; s.HasLedger {
 		return next, nil
 	}
@@ -189,12 +190,13 @@ func (s *storedIdentity) checkAnchor(ctx context.Context, a *archive.Archive) er
 	switch modified, err := modified(ctx, a, s.Anchor); {
 	case errors.Is(err, bucket.ErrNotFound):
 		return fmt.Errorf("%w: %s is missing", ErrCopy, s.Anchor)
-	case err == nil && !sameTime(modified.UnixMilli(), s.Modified):
+	case err != nil:
+		return err
+	case !sameTime(modified.UnixMilli(), s.Modified):
 		return fmt.Errorf("%w: %s was written at %s, but this store dates it %s", ErrCopy, s.Anchor,
 			time.UnixMilli(s.Modified).UTC().Format(time.RFC3339Nano), modified.UTC().Format(time.RFC3339Nano))
-	default:
-		return err
 	}
+	return s.checkCreated(a)
 }
 
 // sameTime compares milliseconds. Of two endpoints of one store, or two of its versions, one may list whole seconds.

@@ -275,5 +275,3 @@ func TestTurningALinkMakesNoOtherPathTheHome(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
-
-// The one store is the volume. The path at which the container has it does not exist on the host.
