@@ -47,10 +47,17 @@ func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, 
 }
 
 // tendSpill deletes the spilled chunks that have been flushed, and measures the room for more.
-func (m *member) tendSpill() {
-	if err := m.spill.Trim(m.head.Load().Tip.Index); err != nil {
-		m.logger.Debug("cannot delete the flushed part of the backlog", "error", err)
+// The files of a long outage can take minutes to delete, for which neither readiness nor a stop must wait.
+func (m *member) tendSpill(ctx context.Context) {
+	for more := true; more && ctx.Err() == nil; m.noteRoom() {
+		var err error
+		if more, err = m.spill.TrimOne(m.head.Load().Tip.Index); err != nil {
+			m.logger.Debug("cannot delete the flushed part of the backlog", "error", err)
+		}
 	}
+}
+
+func (m *member) noteRoom() {
 	spare, err := m.diskSpareBytes()
 	if err != nil {
 		return // a disk that is really failing is reported by the log's writes

@@ -181,20 +181,27 @@ func endingAfter(chunks []head.Chunk, index entry.Index) []head.Chunk {
 
 // Trim deletes the chunks of which the bucket has every entry. It does no I/O if there are none.
 // They leave the spill at once, whatever becomes of their files.
-func (s *Spill) Trim(tip entry.Index) error {
-	for s.forget(tip); s.oldestGarbage() != ""; { // a write may come between two deletions
-		var err error
-		if !s.deletes.Try(func() {
-			s.ioMu.Lock()
-			defer s.ioMu.Unlock()
-			err = s.removeOldest()
-		}) {
-			return errDiskHangs
-		} else if err != nil {
-			return err
-		}
+func (s *Spill) Trim(tip entry.Index) (err error) {
+	for more := true; more; { // a write may come between two deletions
+		more, err = s.TrimOne(tip)
 	}
-	return nil
+	return err
+}
+
+// TrimOne is Trim, but deletes at most one file, since each takes a sync. It reports whether to call it again.
+func (s *Spill) TrimOne(tip entry.Index) (more bool, _ error) {
+	if s.forget(tip); s.oldestGarbage() == "" {
+		return false, nil
+	}
+	var err error
+	if !s.deletes.Try(func() {
+		s.ioMu.Lock()
+		defer s.ioMu.Unlock()
+		err = s.removeOldest()
+	}) {
+		return false, errDiskHangs
+	}
+	return err == nil, err
 }
 
 // forget makes garbage of the chunks that end no later than an index.

@@ -78,9 +78,16 @@ func (l *Log) Prepare() error {
 	return nil
 }
 
+// StopPreparing has Prepare give up the spare that it is filling, and fill no other. That takes
+// dozens of syncs, which is minutes on a slow disk, and Close waits for it.
+func (l *Log) StopPreparing() { l.stopping.Store(true) }
+
 func (l *Log) preallocate(f File) error {
 	zeros := make([]byte, min(fillBytes, l.segmentBytes))
 	for at := 0; at < l.segmentBytes; at += len(zeros) {
+		if l.stopping.Load() {
+			return ErrClosed
+		}
 		if err := writeAndSync(f, zeros[:min(len(zeros), l.segmentBytes-at)], at); err != nil {
 			return err
 		}
