@@ -53,3 +53,8 @@ It now demands that the sleeper asks for a restart, and serves after one. Its ot
 The logs do not say by which way that mark came, and there were three. The looks for a later leader's chunks and indexes never asked whose bucket they had read. The copy's records were passed on if the read of the identity failed, or if the endpoint led home just before it.
 Now each look that finds such a sign reads the identity, fails unless that is the node's own, and is then made again. A look that finds nothing, as in an ordinary takeover, costs what it did.
 `TestOnlyAChunkInTheNodesOwnBucketShowsALaterLeader` and `TestACopysRecordIsKeptFromTheReplicaThoughItsIdentityIsNotRead` in internal/node fail without that.
+
+## Second reading
+
+`TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther` is as strict as it was about safety. Its workload and timing are unchanged, another node must still become ready beside the halted sleeper, and every key must be kept with its revision.
+It gives up one claim, that the sleeper rejoins by itself, and demands the advice and a working restart in its place. A pause and an outage can fall in either run, so a node cannot tell this one from that of copies-1, in which joining is wrong. The changelog has the step.

@@ -42,3 +42,19 @@ Package `client` and `cairn proxy` are not affected, since they never go from on
 
 **What the proof does not cover.** It shows that the chance is not zero, and not that today's one in 500,000 is the least. Starts are drawn from 10^13 revisions, so that several moves in a row stay under the 10^14 that Lua's JSON keeps exact. All of 2^53 would make a meeting 900 times rarer, and break those clients at once.
 Where a backup can be written, its restores could agree through it. That was built and taken out, as is told above, since a restore promises to leave its backup as it is.
+
+## Second reading
+
+**The proof holds for what it claims:** two imports, or two restores from a source that cannot be written, can share revisions, and no server can tell a stock watcher that moves between them.
+
+| attempt to refute it | why it fails |
+|---|---|
+| Take the first revision from the clock, the destination or the machine. | Run B has the same of each. It would only set apart restores that differ in them, and only while the earlier one writes more slowly than the clock counts. |
+| Tell the watcher by its token, or its TLS session. | A stock client need have neither, and signs in again by itself. |
+| Refuse to resume a watch on a new connection. | That is how every watcher outlives the death of a node. |
+
+Three things that are said beside it do not hold.
+
+- **It does not cover a backup that can be written,** which is the common case. Two restores of that could agree, so this part is an open bug with a failed attempt, and is not beyond notice.
+- **"One in 500,000" is for 3,000 writes a second and two hours of history.** The chance grows with the revisions that the other cluster keeps. At 200,000 writes a second it is one in 7,000.
+- **A stock watcher behind `cairn proxy` is affected.** The proxy keeps to one cluster only while it runs. It must be restarted to move, and its clients then resume with nothing but a revision. Only programs that use package `client` themselves are spared.

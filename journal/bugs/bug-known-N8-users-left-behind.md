@@ -33,3 +33,12 @@ It was not built into the command. It leaves old data and silent watches, so etc
 A run that is interrupted after the cut could never be finished, since the next could not tell this etcd from one that is merely down. And it takes a user's etcd apart for good.
 
 So this stays an open bug, with no proof. Only stopping etcd's processes ends it, and etcd's API has no call that stops the last one.
+
+## Second reading
+
+**It is an open bug, as the page says, and the attempt was real. But the last sentence is wrong: etcd's API can stop every one of its members.**
+[A second script](bug-known-N8-a-member-that-stands-in.sh) adds a fourth member behind the fence, which the command could run in its own process, and removes the other three. With etcd 3.7 each of them exited, and the one that was started again exited again.
+The fourth then still listed a user that had been added behind the fence. So the last look at the users could come after the last moment at which a client can change them, and no old reads or silent watches would be left.
+
+It is not built into the command. That would have to reach etcd's peer ports, be reachable from them, have a peer's certificate and room for the whole database, and match the cluster's version.
+If it died after the last removal, the user would have no etcd left, though the switch is still to be checked. Stopping etcd by hand has none of those risks. The bug must not be listed as one that no program could notice.
