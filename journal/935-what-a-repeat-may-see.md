@@ -54,3 +54,19 @@ that speaks of one copy would have hidden `permission denied` from every program
 | `TestAForgottenRequestIsTooOldAndNeverAppliedAgain` | It demanded that an idle store keep nothing. It now demands that after the next write. |
 | `TestALockThatHasWaitedForLongerThanItsIDIsRememberedKeepsItsPlace`, `TestAStoredIDGivesTheFirstResponseUntilItIsTooOld`, `TestAnErrorAboutOneCopyGoesOnlyToACallerThatKnowsOfOthers` | A write follows the wait, so that the id is still forgotten. |
 | `TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy` | It demanded weakened-a18: that Alice's copy is applied after Bob's denial under a plain id. It now demands the refusal there. Its other five cases stand. |
+
+## Second reading
+
+**The tests.** Those that gained a write are as strict: each still demands that the id is forgotten. The deleted test's cases of another request are covered more finely than before, and past policies no longer exist.
+The reversed assertion weakens no promise. It restores promise 26, and Bob could always do the same with `Resolve`.
+
+**The exception to promise 27** only records what the manual of v0.4.0 already said. It left two things out, which it now has. A repeat that changed nothing gets the read's error, and no revision.
+And a receipt of v0.4.0 is shown nothing compacted, where that release gave the response. That is a real loss for the ids that are remembered across the upgrade, and is the price of ending reuse-1.
+
+**On real nodes,** 280 random transactions under ids, nested and with named revisions, were repeated at each of three nodes. They got their first responses after compactions, kills, a wiped disk, a stalled bucket, and users turned on and off.
+Another request under their ids saw no compacted value. Of 40 that v0.4.0 had taken, all got their responses after the upgrade, and 35 lost them at the next compaction.
+
+**On an idle store,** failed compares stop at 500,000 receipts and grants at a million. Together they take 57 MB of heap and 36 MB of meta, and one write lets them all go. Changes to roles have no bound, as before: each adds about 36 bytes until a key changes.
+Those numbers are from the store alone. Real nodes, on a starved machine, took only 13,000 compares, 36,000 grants and 190,000 rounds of changes to a role. They stayed under 300 MB of the 512 that they were given.
+
+[960](960-an-encoding-in-place-of-a-path.md) has the one bug that was found: a fresh id of package `client` could be too old for a `Campaign`.

@@ -28,3 +28,19 @@ So the third `Campaign` of one lease was refused, with a fresh id each time, for
 A repeat's response still does not make that revision count as recent.
 
 **Tests.** `TestInterceptorsTracesAndBalancersSeeEtcdsMethodNames`, `TestACopyThatAnInterceptorHasSentAgainDoesNotContradictItsAnswer` and `TestANewIDIsNoOlderThanAWriteUnderAStoredOne` each failed before.
+
+## Behind real balancers
+
+The checker recorded three runs of 70 s, with each node killed once. Calls went through proxies and package `client`, behind nginx and HAProxy in both modes, and through the proxy of v0.4.0.
+nginx routed by path, repeated failed calls, and sent one call in 19 to an etcd 3.7.4, which served none.
+
+| seed | verdict | why |
+|---|---|---|
+| 9603 | failed | HAProxy's health check was set up wrongly, and a put by hand broke `no-gaps`. The other two causes were probably those of the next run. Its record was not kept. |
+| 9604 | failed | The relay's `AutoSyncInterval` led it to advertised addresses that the setup had left dead, which broke `recovery`. `promises record` takes every endpoint for a node, so it took a proxy's withdrawn places for ended leases. |
+| 9607 | passed, with 30,981 writes | The relay did not sync, the recorder was told which endpoints are proxies, and the bug below was fixed. |
+
+The places were withdrawn so often because the proxy lost its connection ten times a second, as that of v0.4.0 did too. nginx answered its probe with a page of HTML, which the proxy read as a compressed message.
+A 502 would have done the same. Such a page now fails only its own call (`TestABalancersErrorPageFailsOnlyItsOwnCall`).
+
+nginx also ends the stream of views at a node's heartbeat, every 30 s, since it takes no answer to a ping that it did not send. The client opens another, and no call was seen to fail for that. It was left as it is.

@@ -7,8 +7,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // under returns the context for a user's call, under an id that names them and has the same nonce for everyone.
@@ -49,5 +51,15 @@ func TestARepeatedGrantIsNotGivenALeaseThatAStrangerMadeWithItsNonce(t *testing.
 	must(leases.LeaseGrant(under(f.as("bob"), "bob"), grant))
 	if again, err := leases.LeaseGrant(alice, grant); err != nil || again.ID != hers.ID || again.TTL != 0 {
 		t.Errorf("her lease has ended, and her repeat got %v, %v", again, err)
+	}
+}
+
+// His record might be of her own copy, if she sent that without a name and it was taken for another user's.
+func TestAStrangerDoesNotLeaveTheSenderOfANamedIDInDoubt(t *testing.T) {
+	known.Bug(t, "F51", "she was not told never: .*may be another user's")
+	f, id := serveUsers(t), wrapperspb.String(requestid.WithSender(requestid.FormatID(requestID(1)), "alice"))
+	must(f.kv().Put(repeatOf(f.as("bob"), 1), putOf("bob/a")))
+	if err := f.ActiveConnection().Invoke(f.as("alice"), requestid.ResolvePath, id, new(wrapperspb.Int64Value)); err != nil {
+		t.Error("she was not told never:", err)
 	}
 }
