@@ -43,3 +43,32 @@ Without voters the first must go on by itself, and the second must take over. Su
 
 - A clone at a *new* endpoint, with clones of the disks of nodes that had not stopped. It looks like a crash after which the store has a new address. The refusal was built, and [cost ten confirmed writes](bug-moves-7-a-node-waits-while-it-is-needed.md), since a recovery gave the waiting node up.
 - A `file://` directory that was copied with its times, and is served at the same path on another machine. Its files can be [told from the originals](bug-moves-10-a-closed-original-in-use.md). But a node that refused it would also refuse its own directory on any file system that does not keep inode numbers across mounts.
+
+## The two clones that are not exact
+
+**A copied directory is told since.** The identity has the time at which its anchor's file was created. A rename, a `chown` and another device number keep that time, and `cp -a`, `rsync` and `tar` on Linux do not.
+So nothing rests on inode numbers. If either time is unknown, the directory passes as before. That leaves file systems that do not say, tools on macOS that copy the time, and a directory in which only an earlier release has run.
+The cost is one `cairn adopt --assume-no-original` for a single node's directory that is put back from an archive. `TestACopyOfADirectoryIsToldThoughItHasTheSamePathAndTimes` checks it, and a real node did so on loop devices.
+
+**The new endpoint with crashed nodes' disks was tried again, and stays open.** [The patch](bug-known-X10-waiting-at-a-new-endpoint.patch) makes such a node wait, and has `cairn recover` refuse while any node has applied, which is aimed at the loss that ended the first attempt.
+With it `TestNodesThatHaveCrashedDoNotServeACloneAtANewEndpoint` passes, and `TestNodesWhoseStoreHasLostItsAddressGoOnAtANewOneWithoutAnOperator` fails, since nobody is left to let the nodes in.
+A store that loses its address leaves its nodes no way to stop cleanly, and the manual promises that they go on at the new one. The way out would be `cairn adopt --assume-no-original`, with a restart of every proxy and of each program that uses package `client`.
+Both tests are in test/recovery, and the first is marked. The nodes get the same inputs in both, so only one can pass.
+
+## Second reading
+
+**The proof holds: no program can keep nodes from serving an exact clone at the very same URL, and also restart unattended.**
+
+| attempt to refute it | why it fails |
+|---|---|
+| Ask a third party, such as a second bucket. | Cairn has none. One that is cloned too is part of S, and one that cannot be reached must not stop a restart. |
+| Write something random before serving, and read it back. | Each side reads its own. |
+| Dial the addresses in the records. | In run B they lead to that side's own nodes, and in run A they may all be dead. |
+| Use the store's version ids, or its certificate. | An exact clone has the same. |
+| The marked test starts an empty node, and the proof clones the disks. | A cluster must also start from its bucket alone, so the proof goes through with D empty. |
+
+Its reach is narrower than its heading.
+
+- It shows that both sides must *serve*, and assumes that nothing reaches both. A proxy or package `client` that has addresses of both is outside it, and could in principle see two leaders of one cluster. A stock client could not.
+- It covers only a clone at an endpoint that the cluster has used. Clones at a new endpoint are open bugs: the one above, and one that was taken before any node had led under its identity, as just after `cairn restore`. Such an identity takes any endpoint.
+- For a store that is replicated both ways, the argument is given only for a cluster without voters. With voters it rests on the assumption of an atomic conditional put, which such a store breaks.
