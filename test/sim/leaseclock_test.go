@@ -46,6 +46,18 @@ func TestAHeldKeyLeaseOutlastsACutThatFollowsAStallOfTheFollowers(t *testing.T) 
 	})
 }
 
+// The leader has a quorum without that follower, and waits some seconds before it steps down to bring it back.
+func TestAHeldKeyLeaseOutlastsAFollowerThatHasSealedInVain(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		l := w.quietKeyLease(2 * second)
+		_, _, sealer, deliverReport := w.oneSeals()
+		w.renewFor(sealer, l, 7*second)
+		deliverReport()
+		w.idle = false
+		w.expect(l.alive, "the key lease has lasted")
+	})
+}
+
 func TestAHeldKeyLeaseOutlastsALoneLeaderThatCannotList(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		l, leader, follower := w.quietKeyLease(8*second), w.holder(), w.follower()
@@ -198,6 +210,8 @@ func TestNoKeyLeaseExpiresWhileItsRenewalWaitsForSlowVoters(t *testing.T) {
 func init() {
 	mistakes = append(mistakes, mistake{name: "key leases age at a leader that is cut off", story: "TestAHeldKeyLeaseOutlastsALeader", edits: []edit{
 		{"replication/replica/decide.go", "if r.CutOff() {", "if false {"}}},
+		mistake{name: "key leases age while a follower is sealed out", story: "TestAHeldKeyLeaseOutlastsAFollowerThatHasSealed", edits: []edit{
+			{"replication/replica/decide.go", "r.AwaitsTakeover() || ", ""}}},
 		mistake{name: "voters that were cut off pass for stalled", story: "TestAKeyLeaseAgesOnlyForStalls", edits: []edit{
 			{"replication/replica/absence.go", "if r.VotersWereStalled(a.began) {", "if true {"}}},
 		mistake{name: "a stall counts though the bucket was out", story: "TestAKeyLeaseAgesOnlyForStalls", edits: []edit{

@@ -37,6 +37,13 @@ func (l *leader) takeoverTime() MonoTime {
 	return l.BucketTimeout
 }
 
+// AwaitsTakeover reports whether this node leads, and has lately met a node that has sealed its epoch.
+// Either the takeover succeeds, or this leader soon steps down. Until then that node's clients wait.
+func (m *Machine) AwaitsTakeover() bool {
+	l := m.leader
+	return l != nil && l.sealMet != 0 && l.now < l.sealMet+l.takeoverTime()+l.BucketTimeout
+}
+
 // yieldsToSeal reports whether this leader should step down for a node that has sealed its epoch.
 func (l *leader) yieldsToSeal() bool {
 	hasVoters := len(l.head.Voters) > 0

@@ -97,11 +97,11 @@ func (r *Replica) AnotherServed(ago time.Duration) {
 }
 
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
-// A leader that is cut off cannot see the renewals that wait at its followers: see absence.go.
+// A leader cannot see the renewals that wait at a follower which has sealed its epoch, nor at any while it is cut off: see absence.go.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
 	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
 	allClosed := r.closed && r.now.Instant >= r.openUntil
-	if stuck || allClosed || !r.Route().MaintainsKeyLeases {
+	if stuck || allClosed || r.AwaitsTakeover() || !r.Route().MaintainsKeyLeases {
 		r.overdue = false
 		return
 	}
