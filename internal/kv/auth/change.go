@@ -147,10 +147,7 @@ func (p *Policy) After(c *Change) *Policy {
 	case AddRole:
 		d.addRole(c.Role)
 	case DeleteRole:
-		members, _ := p.members.get(c.Role)
-		for user := range members.all() {
-			d.revokeRole(user.name, c.Role)
-		}
+		d.revokeFromAll(c.Role)
 		d.deleteRole(c.Role)
 	case GrantPermission, RevokePermission:
 		r := d.ownRole(c.Role)

@@ -81,6 +81,18 @@ func (d *draft) revokeRole(user, role string) {
 	d.bytes -= membershipBytes(user, role)
 }
 
+// revokeFromAll is revokeRole for each member, in one pass over the users.
+func (d *draft) revokeFromAll(role string) {
+	members, _ := d.members.get(role)
+	d.users.update(d.edition, members.names(), func(old *User) *User {
+		u := *old
+		u.roles.delete(d.edition, role)
+		d.bytes -= membershipBytes(u.Name, role)
+		return &u
+	})
+	d.members.delete(d.edition, role)
+}
+
 func (d *draft) addRole(name string) {
 	d.roles.set(d.edition, name, &role{name: name})
 	d.bytes += int64(roleOverheadBytes + len(name))

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"iter"
+	"slices"
 	"strings"
 )
 
@@ -147,6 +148,24 @@ func (a named[V]) above(_, _ named[V]) named[V] { return a }
 
 func (t *table[V]) set(e edition, name string, value V) { t.put(e, named[V]{value, name}) }
 func (t *table[V]) delete(e edition, name string)       { t.remove(e, named[V]{name: name}) }
+
+// update changes the values of some names, which must be sorted and present.
+func (t *table[V]) update(e edition, names []string, change func(V) V) {
+	var below func(*node[named[V]], []string) *node[named[V]]
+	below = func(n *node[named[V]], names []string) *node[named[V]] {
+		if len(names) == 0 {
+			return n
+		}
+		n = n.own(e)
+		i, found := slices.BinarySearch(names, n.item.name)
+		if n.children[left] = below(n.children[left], names[:i]); found {
+			n.item.value, i = change(n.item.value), i+1
+		}
+		n.children[right] = below(n.children[right], names[i:])
+		return n
+	}
+	t.root = below(t.root, names)
+}
 
 func (t *table[V]) get(name string) (value V, found bool) {
 	for n := t.root; n != nil; {
