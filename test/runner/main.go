@@ -98,6 +98,9 @@ func run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if len(jobs) == 0 {
+			continue
+		}
 		// A node's syncs must not wait behind what the builds wrote.
 		if err := exec.CommandContext(ctx, "sync", "--file-system", workDir).Run(); err != nil {
 			return fmt.Errorf("sync: %w", err)

@@ -73,6 +73,9 @@ func prepare(ctx context.Context, rows []row, pools []*pool) ([]*job, error) {
 			others = append(others, []int{i})
 		}
 	}
+	if others == nil {
+		return nil, nil
+	}
 	jobs := make([][]*job, len(rows))
 	for _, stages := range [][][]int{common, others} {
 		builds, ctx := errgroup.WithContext(ctx)
