@@ -384,6 +384,7 @@ Each is true of the commits that it names.
 - [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
 - [940](940-old-states-keep-only-keys.md) Old states keep only keys, and a role's change is logged as that change
 - [941](941-expiry-keeps-up.md) Expiry keeps up with grants
+- [963](963-trying-times-leases-and-roles.md) Trying `--time`, key leases and roles, and a second reading of their tests
 - [925](925-a-backup-that-checks-itself.md) A backup that checks itself
 - [966](966-a-stop-that-waited-for-the-disk.md) A stop that waited for a slow disk
 
