@@ -163,8 +163,23 @@ func TestFilesThatVanishUnderARunningNodeAreWrittenAgain(t *testing.T) {
 	for _, name := range r.names(keysFile) {
 		r.must(r.disk.Remove(filepath.Join(folderPath, name)))
 	}
-	r.disk.WriteFile(filepath.Join(folderPath, "of-a-later-release"), []byte("x"))
+	r.disk.WriteFile(filepath.Join(folderPath, "1-2-3-4-5.of-a-later-release"), []byte("x"))
+	r.disk.WriteFile(filepath.Join(folderPath, draftName), []byte("x"))
 	r.wantHealed()
+}
+
+func TestFilesThatSomebodyElsePutInTheFolderAreLeftAlone(t *testing.T) {
+	r := newRig(t, nil)
+	r.settle(5)
+	others := []string{"2027-01-10.tar", "model.pt", "notes.keys"}
+	for _, name := range others {
+		r.disk.WriteFile(filepath.Join(folderPath, name), []byte("x"))
+	}
+	r.settle(25)
+	r.spare = -1
+	if r.settle(1); !slices.Equal(r.names(""), others) {
+		t.Fatalf("the folder has %v", r.names(""))
+	}
 }
 
 func TestACheckpointThatFallsBehindHoldsOnlySoMuchOfTheLog(t *testing.T) {
@@ -236,6 +251,21 @@ func TestTheTrailIsBoundedWhileTheBucketIsAway(t *testing.T) {
 	}
 	r.Flush()
 	r.wantHealed()
+}
+
+func TestALongOutageLeavesTheTrailThatLeadsToTheTip(t *testing.T) {
+	r := newRig(t, nil)
+	r.settle(5)
+	for line := r.keeper.line; r.keeper.line < line+2; r.step() {
+		for range 40 {
+			r.Put("key", 10)
+		}
+		r.follow()
+		r.must(r.keeper.Hold(r.log).Trim(r.logged)) // they have been spilled
+	}
+	if !r.restart() {
+		t.Fatalf("%v, though the disk has %v", errNoObject, r.names(""))
+	}
 }
 
 func TestARestoreDoesWithoutADiskThatHangs(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,9 @@ const (
 
 	draftName = "draft"
 )
+
+// ownName matches what any release's keeper writes. The folder may have been somebody's before it was a node's.
+var ownName = regexp.MustCompile(`^(` + draftName + `|(\d+-){4}\d+\..+)$`)
 
 var errHangs = errors.New("the disk does not answer")
 
@@ -174,7 +178,7 @@ func (d folder) write(f file, sections []byte) (file, error) {
 	return f, d.fs.SyncDir(d.path)
 }
 
-// keepOnly deletes all else in the folder, and returns those of the files that are there.
+// keepOnly deletes the keeper's other files, and returns those of the files that are there.
 func (d folder) keepOnly(files []file) []file {
 	names, _ := d.fs.List(d.path)
 	present := map[string]bool{}
@@ -186,7 +190,7 @@ func (d folder) keepOnly(files []file) []file {
 		delete(present, f.name())
 	}
 	for _, name := range names {
-		if present[name] {
+		if present[name] && ownName.MatchString(name) {
 			_ = d.fs.Remove(filepath.Join(d.path, name)) // or else the next call does
 		}
 	}

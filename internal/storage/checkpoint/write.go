@@ -254,8 +254,8 @@ func (k *Keeper) tidy(now time.Time, flushed entry.Index, restored bool) {
 	files := k.known()
 	usable, anyUsable := newestBase(files, flushed)
 	newest, _ := newestBase(files, math.MaxUint64)
-	if k.trailWork(usable) > trailOverrun*max(k.workDue(usable), k.workDue(newest), k.options.WorkMin+fileWork) {
-		k.dropTrail(usable)
+	if workMax := trailOverrun * max(k.workDue(usable), k.workDue(newest), k.options.WorkMin+fileWork); k.trailWork(usable) > workMax {
+		k.cutTrail(usable, flushed, workMax/2)
 		return
 	}
 	if !restored { // it may be reading them
@@ -276,9 +276,12 @@ func (k *Keeper) tidy(now time.Time, flushed entry.Index, restored bool) {
 	}
 }
 
-// dropTrail keeps a base, from which a restore can go on with the bucket, and begins another line.
-func (k *Keeper) dropTrail(base file) {
-	k.keepOnly(filter(k.known(), func(f file) bool { return f.isOf(base) }))
+// cutTrail begins another line. It keeps a base and, unless that is over workMax, its trail as far as the tip.
+// The backlog leads on from there, so a restore still needs no object.
+func (k *Keeper) cutTrail(base file, flushed entry.Index, workMax int64) {
+	toTip := func(f file) bool { return f.follows(base) && f.at < flushed }
+	isShort := totalWork(filter(k.known(), toTip)) <= workMax
+	k.keepOnly(filter(k.known(), func(f file) bool { return f.isOf(base) || isShort && toTip(f) }))
 	k.draft = nil
 	k.tail.doubt()
 }
