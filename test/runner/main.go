@@ -73,7 +73,12 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pools, err := newPools(*reserve, *load)
+	mountPoint, err := os.MkdirTemp("", "ci")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(mountPoint)
+	pools, err := newPools(*reserve, *load, mountPoint)
 	if err != nil {
 		return err
 	}

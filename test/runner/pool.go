@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"os"
 	"strconv"
@@ -33,12 +34,15 @@ const (
 	startGap = 100 * time.Millisecond
 )
 
+//go:embed isolate.sh
+var isolate string
+
 // newPools returns these:
 //   - "idle" takes only the time that the others leave. It suits work that goes by no clock.
-//   - "shared" gives each job namespaces of its own, with no network but loopback.
+//   - "shared" gives each job namespaces of its own, with a disk at mountPoint, and no network but loopback.
 //   - "reserved" does too, on cores that the shared jobs do not use.
 //   - "online" leaves its few jobs the machine's network.
-func newPools(reserve int, load float64) ([]*pool, error) {
+func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -61,13 +65,12 @@ func newPools(reserve int, load float64) ([]*pool, error) {
 	// Linux may share the cores equally among sessions, whatever their processes' priority, so the session gets one too.
 	// That can be refused, at some cost to the other jobs' speed.
 	idle := []string{"nice", "-n", "19", "chrt", "--idle", "0", "sh", "-c", `echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"`, "idle"}
-	// The shell is the namespace's first process, which gets no signals. All that a job leaves running ends with it.
 	isolated := func(cores []string) []string {
-		wrapper := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
+		unshare := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
 		if os.Geteuid() != 0 {
-			wrapper = append(wrapper, "--map-root-user")
+			return append(unshare, "--map-root-user", "sh", "-c", isolate, "isolate", "")
 		}
-		return append(wrapper, "sh", "-c", `ip link set lo up && "$@"; exit $?`, "isolated")
+		return append(unshare, "sh", "-c", isolate, "isolate", mountPoint)
 	}
 	return []*pool{
 		{"idle", 2 * float64(len(all)), mebibytes / 4, idle, nil},
@@ -93,8 +96,8 @@ func (p *pool) run(ctx context.Context, jobs []*job, ended func(*job)) {
 		if room.Acquire(ctx, share) != nil {
 			break
 		}
-		// Other programs may keep the machine busy for ever, so some of the room can always be had.
-		for booked.Load() > whole/4 && meter.busy() > p.cores {
+		// Other programs may keep the machine busy for ever, so half of the room can always be had.
+		for booked.Load() > whole/2 && meter.busy() > p.cores {
 			time.Sleep(meterInterval)
 		}
 		booked.Add(share)
