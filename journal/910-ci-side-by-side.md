@@ -1,0 +1,33 @@
+# 910: CI runs its tests side by side
+
+**The problem.** `.ci/run` took 52 minutes on 32 cores, and often failed by chance. It was ten stages in a row. A story uses a third of a core, and eight ran at once,
+in one process that also relayed all their links. So the machine mostly waited, and one pause of that process was a partition for eight clusters.
+
+## What was built
+
+[The runner](../test/runner) reads the table in `.ci/run`. [Testing](../docs/design/testing.md#how-ci-runs-them) says what it does. These were the choices.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| How are tests found? | Each stage is an ordinary `go test` command or script. With `-exec`, the go command hands the runner each binary with its flags and environment, and the runner asks it for its tests. | `go test -c` for each package repeats the go command's knowledge of flags and directories, and the scripts' setup. A list of tests would go stale. |
+| Who schedules? | A weighted semaphore, longest first. | gotestsum reports well, but runs one `go test`, which packs by a count of packages. GNU parallel packs by a count or by the load average. A job here takes from 0.01 to 5 cores. |
+| What is a job? | One test with its subtests. | A package: the longest sets the time, and its tests share a process. A subtest: it cannot be listed without running its parent. Batches of quick tests would save a little, at the price of a second kind of job. |
+| By what is it packed? | Recorded costs, and a meter that holds back new jobs while the cores are busier than planned. | Guessed costs alone. In the first run a story with six clusters under the race detector counted as 0.9 cores, and took 3.6 of the 10. |
+| Where do the nodes write? | An ext4 for each job, on a loop device in memory. Making one takes 18 ms of a core. | The machine's disk: see below. tmpfs has no real sync, and one test needs ext4. |
+
+## Wrong guesses
+
+- **"The disk matters only while the builds write."** With some 60 clusters on the machine's disk, a sync of 4 KB took 1.3 s at the median, and 2 ms when they were stopped.
+  About 130 threads waited in the block layer's throttle, and three stories had failed within three minutes. Other work was loading the machine too. On a disk of its own a sync took 0.2 ms.
+  The stories no longer meet a real device's latency in CI. They never relied on it: `kill -9` leaves the page cache, and slow, full and frozen disks are faults that stories make. `go test` by itself still uses the real disk.
+- **"`nice` makes the simulation give way."** Where Linux groups by session, each session gets an equal share whatever its processes' priority. That protects stories from each other, so each job has a session.
+  An idle job lowers its session's priority too.
+- **"No test needs the network."** `go install` asks the checksum database, so the release's tests keep the machine's network.
+
+## The same checks
+
+No test's limit, load or seed changed. `-timeout`, which only guards against a hang, now applies to each test in place of each package.
+Vet and staticcheck now cover every module, with the tags `tools` and `apiextensions`. A skip passes only if `.ci/skips` expects its reason.
+
+About 70 tests that take over three seconds now skip under `-short`, as CONTRIBUTING.md asks. The stages `tests` and `simulation` run them all.
+None was moved to `testing/synctest`: a test that only waits books next to nothing, and none is on the critical path.
