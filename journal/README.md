@@ -371,6 +371,7 @@ Each is true of the commits that it names.
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
 - [406](406-blocks-of-revisions.md) Blocks of revisions
 
+- [910](910-ci-side-by-side.md) CI runs its tests side by side
 - [911](911-a-second-reading-of-the-lengthened-poll.md) A second reading of the poll that 6209f082 lengthened
 - [935](935-what-a-repeat-may-see.md) What a repeat may see, and who wrote an entry
 - [955](955-profiles-of-real-stores.md) Profiles of real stores
