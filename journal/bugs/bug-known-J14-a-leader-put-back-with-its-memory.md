@@ -81,3 +81,7 @@ At T, A and the bucket are the same in both runs. In run 1, A must go on by prom
 
 **What the operator must avoid.** Never resume a node's machine from an image of its memory that the machine has run past: no reverting to a snapshot with memory, and no second start of a suspended image. A pause or a live migration is safe.
 If it must be done, kill the node before the machine has its network back. A new process on an old disk is noticed.
+
+## Second reading
+
+**The proof stands.** A marker in memory, a boot id and the sockets all go back with the image. A jump of the clock is no sign, since a frozen machine sees one too and must go on. The write that a chunk has is outside the claim, and stays among the open bugs.

@@ -42,3 +42,7 @@ B gets no input between 0 and T in either run, and its requests then meet the sa
 A program that puts time 0 later only makes this N13.
 
 **What the operator must avoid.** The same as for N13: never put the prefix back or delete objects in it while a node may run, and remember that a request of a node can land many seconds after it was sent.
+
+## Second reading
+
+**The proof stands.** It has N13's scope, and the same limit: old bytes that are put again are not covered.

@@ -103,3 +103,7 @@ A client that knows of W could tell A. But run 2 need have no such client, and t
 
 **What the operator must avoid.** Never put a cluster's prefix back to an earlier state, wholly or in part, while any of its nodes may still run or wake. To go back in time, use `cairn restore` into a new prefix.
 If it has happened, keep every node's disk, and run `cairn recover` before any node that was away can reach the bucket.
+
+## Second reading
+
+**The proof stands.** It covers a rollback that restores the objects' times and versions too, as a snapshot of the store or the deletion of later versions does. Old bytes that are put again get a new time, which a program could use. That case stays among the open bugs.

@@ -46,3 +46,7 @@ A client that remembers W's revision could tell the node, but run 2 need have no
 
 **What the operator must avoid.** Never start a single node, or a node with `--trust-disks`, on a volume that was put back to a snapshot or cloned from one.
 Give a node of a cluster an empty directory instead. For a single node, use `cairn restore` or `cairn recover`, which say what is lost and use no revision twice.
+
+## Second reading
+
+**The proof stands.** To note each start in the bucket does not help, since no start lies between the snapshot and the write. To note each write there is the mode without `--confirm-from-disk`.

@@ -12,7 +12,7 @@ A real node reads 256 at once, unless they outweigh its memory for transfers. Th
 **Fix.** From this story's kill on, a draw of 2 counts as 8. Its limits, load and seeds are as they were, and so are each run before the kill and every other story. The planted mistake that it is there for, "slow links empty the voters", is still caught.
 
 **Tried first.** To do so from the start also sped up the nodes' first restores, and so changed whole runs. Seed 60 then paused for 2.02 s before the kill, where 2 s are allowed.
-That was not traced. It looks like [F33](../../docs/known-issues.md#stalls-and-memory), and other dice can meet it again.
+That was not traced. It looks like [F33](../../docs/known-issues.md), and other dice can meet it again.
 
 **Weighed.** A longer limit would have let that mistake through: it stops writes for 10 s too.
 

@@ -10,7 +10,7 @@
 
 **Cost.** Such a copy is not told its own reason. `TestAnOldIDShowsNoKeysToAUserWhoMayNotSeeThem` had demanded the plain denial in this very case, and now demands that error, whose code is the same.
 
-**Still open** if the id names nobody, and the denied copy comes first. In one run it is the sender's, and must stop the later one. In another it is a stranger's, and [must not](../../docs/known-issues.md#security).
+**Still open** if the id names nobody, and the denied copy comes first. In one run it is the sender's, and must stop the later one. In another it is a stranger's, and [must not](../../docs/known-issues.md).
 They look alike. To call every such denial unknown would hide `permission denied` in plain use. Package `client` and the proxy send no such ids of their own.
 
 **Tests.** In internal/server/etcdapi, `TestADenialUnderAnIDSpeaksForOtherUsersCopies` failed before. `TestADenialUnderAnIDThatNamesNobodySpeaksForAnotherUsersLaterCopy` is marked.

@@ -208,8 +208,10 @@ var (
 
 func TestTheKnownIssuesAreTheTestsThatAreMarkedAsExpectedToFail(t *testing.T) {
 	const page = "docs/known-issues.md"
+	_, ofClients, _ := strings.Cut(read(t, "docs/guide/compatibility.md"), "\n### Faults that show on etcd too\n")
+	ofClients, _, _ = strings.Cut(ofClients, "\n#")
 	named := map[string]bool{}
-	for _, match := range namedTest.FindAllStringSubmatch(read(t, page), -1) {
+	for _, match := range namedTest.FindAllStringSubmatch(read(t, page)+ofClients, -1) {
 		named[match[1]] = true
 	}
 	for _, pattern := range []string{"*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go"} {
