@@ -67,6 +67,8 @@ type Keeper struct {
 	preload *Preload // until Restore has taken it
 	writer           // is Step's
 
+	behind atomic.Bool // that has been logged, and no base has been written since
+
 	listed sync.Once
 	files  atomic.Pointer[[]file] // in order. After the first listing only Step changes them, and never in place
 }
@@ -110,21 +112,27 @@ type Log interface {
 
 // Hold returns log, except that it is trimmed only of what the checkpoint has or has given up.
 // Every write must go through it. It adds no I/O.
-func (k *Keeper) Hold(log Log) Log { return heldLog{log, &k.tail} }
+func (k *Keeper) Hold(log Log) Log { return heldLog{log, k} }
 
 type heldLog struct {
-	log  Log
-	tail *tail
+	log    Log
+	keeper *Keeper
 }
 
 func (l heldLog) Append(entries []*entry.Entry) error {
-	l.tail.append(entries)
+	l.keeper.tail.append(entries)
 	return l.log.Append(entries)
 }
 
 func (l heldLog) Replace(base entry.Position, entries []*entry.Entry) error {
-	l.tail.replace(base, entries)
+	l.keeper.tail.replace(base, entries)
 	return l.log.Replace(base, entries)
 }
 
-func (l heldLog) Trim(through entry.Index) error { return l.log.Trim(l.tail.trim(through)) }
+func (l heldLog) Trim(through entry.Index) error {
+	through, behind := l.keeper.tail.trim(through)
+	if behind && !l.keeper.behind.Swap(true) {
+		l.keeper.options.Logger.Warn("the local disk is too slow for the checkpoint, so a restart will need the bucket until another is written")
+	}
+	return l.log.Trim(through)
+}

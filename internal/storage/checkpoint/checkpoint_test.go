@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"log/slog"
 	"math"
 	"path/filepath"
 	"slices"
@@ -188,12 +189,17 @@ func TestACheckpointThatFallsBehindHoldsOnlySoMuchOfTheLog(t *testing.T) {
 	}
 	r := newRig(t, nil)
 	r.settle(1)
+	var logged strings.Builder
+	r.keeper.options.Logger = slog.New(slog.NewTextHandler(&logged, nil))
 	for range 2 * holdBytes / entry.OverheadBytes {
 		r.Put("key", 10)
 		r.Flush()
 		if r.follow(); r.keeper.HeldBytes() > holdBytes {
 			t.Fatalf("it holds %d bytes", r.keeper.HeldBytes())
 		}
+	}
+	if strings.Count(logged.String(), "too slow") != 1 {
+		t.Errorf("it has logged %q", logged.String())
 	}
 	r.wantHealed()
 }

@@ -110,20 +110,23 @@ func (t *tail) replace(base entry.Position, entries []*entry.Entry) {
 }
 
 // trim notes that the protocol is done with the entries through an index, and returns how far the log may be trimmed.
-func (t *tail) trim(through entry.Index) entry.Index {
+// It reports whether the writer has fallen so far behind that the line was given up.
+func (t *tail) trim(through entry.Index) (_ entry.Index, behind bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.settled = max(t.settled, min(through, t.last()))
-	t.shed()
-	return min(through, t.after.Index)
+	behind = t.shed() && t.holdBytes > 0
+	return min(through, t.after.Index), behind
 }
 
-// shed gives up the line if too much waits for it.
-func (t *tail) shed() {
-	if t.heldBytes() > t.holdBytes {
-		t.dropThrough(t.settled)
-		t.beginLine()
+// shed gives up the line if too much waits for it, and reports whether it did.
+func (t *tail) shed() bool {
+	if t.heldBytes() <= t.holdBytes {
+		return false
 	}
+	t.dropThrough(t.settled)
+	t.beginLine()
+	return true
 }
 
 // settle notes that some positions have been flushed, and returns a copy of the whole tail.

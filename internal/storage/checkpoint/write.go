@@ -215,6 +215,7 @@ func (k *Keeper) extendDraft(now time.Time, n Node) error {
 	}
 	took := now.Sub(d.began)
 	k.options.Logger.Debug("wrote a checkpoint", "at", d.position, "files", d.parts+1, "took", took.Round(time.Millisecond))
+	k.behind.Store(false)
 	k.draft, k.failing, k.baseAt = nil, false, now.Add(min(basePauses*took, restInterval))
 	return nil
 }
