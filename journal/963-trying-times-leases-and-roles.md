@@ -28,6 +28,10 @@ A wrong guess: a single node's 400 grants a second looked like the new expiry, a
 - **120,000 rights** took level times in each shape, with 2,000 watches open: one role (309 MiB), one user with a role for each (401 MiB), and many users of one role (301 MiB).
 - **Roles that v0.4.0 stored** verified and replayed after a crash. 6,000 random changes across the upgrade gave the answers and the policy of a cluster that stayed on v0.4.0. The comparison of rights with etcd passed.
 - **100,000 leases** were gone 2.05 s after the last was due, on four cores, and another client's p99 was 89 ms. With the leader killed midway it was 2.0 s. Three runs whose cores were taken by other work needed 6 to 12 s.
+  A single 512 MiB node without voters took 5.5 s. Three earlier runs of that were given up, since the grants alone took too long.
+
+The faults were run again after the last fix, first as 27 clusters at once on six cores. No lease ended early and no time was wrong. But restarts took three times as long, holders that were tied to one node lost their leases
+in seven kinds of fault, and one lease ended 24 s late. Those logs were not kept, so the cause is not shown. Four at a time, the results were as above, and no lease that was renewed after a fault ended over 2.6 s late.
 
 ## Left
 
