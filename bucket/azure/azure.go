@@ -31,7 +31,7 @@ import (
 // A store implements [remote.API].
 type store struct {
 	container atomic.Pointer[container.Client]
-	connect   func() (*container.Client, error) // with credentials that it finds anew
+	connect   func(tryToken bool) (*container.Client, error) // with credentials that it finds anew
 	*remote.Versioning
 	hasDirectories atomic.Bool // a listing has shown that the account has a hierarchical namespace
 }
@@ -49,8 +49,8 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 		return nil, fmt.Errorf("bucket URL: %w", err)
 	}
 	transport := remote.Client(ctx, nil)
-	s := &store{connect: func() (*container.Client, error) { return connect(l, transport) }, Versioning: &remote.Versioning{Life: ctx}}
-	client, err := s.connect()
+	s := &store{connect: func(tryToken bool) (*container.Client, error) { return connect(l, transport, tryToken) }, Versioning: &remote.Versioning{Life: ctx}}
+	client, err := s.connect(false)
 	if err != nil {
 		return nil, err
 	}
@@ -59,14 +59,15 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 }
 
 func (s *store) Refetch() {
-	if client, err := s.connect(); err == nil {
+	if client, err := s.connect(true); err == nil {
 		s.container.Store(client)
 	}
 }
 
 var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
 
-func connect(l remote.Location, transport policy.Transporter) (*container.Client, error) {
+// With tryToken, connect fails if the source of tokens is down. The one in use may be good for all but one kind of request.
+func connect(l remote.Location, transport policy.Transporter, tryToken bool) (*container.Client, error) {
 	quiet := policy.TelemetryOptions{Disabled: true}
 	options := &container.ClientOptions{ClientOptions: azcore.ClientOptions{
 		Transport: transport, Retry: policy.RetryOptions{MaxRetries: -1}, Telemetry: quiet,
@@ -99,6 +100,11 @@ func connect(l remote.Location, transport policy.Transporter) (*container.Client
 	credential, err := azidentity.NewDefaultAzureCredential(&azidentity.DefaultAzureCredentialOptions{
 		ClientOptions: azcore.ClientOptions{Retry: policy.RetryOptions{TryTimeout: remote.StallTimeout}, Telemetry: quiet},
 	})
+	if err == nil && tryToken {
+		ctx, cancel := context.WithTimeout(context.Background(), remote.StallTimeout)
+		defer cancel()
+		_, err = credential.GetToken(ctx, policy.TokenRequestOptions{Scopes: []string{"https://storage.azure.com/.default"}, EnableCAE: true})
+	}
 	if err != nil {
 		return nil, explain("find Azure's credentials", err)
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cloud.google.com/go/auth"
 	"cloud.google.com/go/auth/credentials"
 	"cloud.google.com/go/auth/httptransport"
 	"google.golang.org/api/googleapi"
@@ -34,7 +35,7 @@ const defaultEndpoint = "https://storage.googleapis.com"
 type store struct {
 	bucket  string
 	objects atomic.Pointer[storage.ObjectsService]
-	connect func() (*storage.ObjectsService, error) // with credentials that it finds anew
+	connect func() (*storage.ObjectsService, *auth.Credentials, error) // with credentials that it finds anew, if it needs any
 }
 
 // Open returns the bucket that a URL of the form gs://BUCKET/PREFIX names. It sends the store no request.
@@ -50,8 +51,8 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 		endpoint = "http://" + endpoint
 	}
 	client := remote.Client(ctx, nil)
-	s := &store{bucket: l.Bucket, connect: func() (*storage.ObjectsService, error) { return connect(ctx, endpoint, *client) }}
-	objects, err := s.connect()
+	s := &store{bucket: l.Bucket, connect: func() (*storage.ObjectsService, *auth.Credentials, error) { return connect(ctx, endpoint, *client) }}
+	objects, _, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
@@ -59,28 +60,34 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	return remote.New(l, endpoint, s), nil
 }
 
-func connect(ctx context.Context, endpoint string, client http.Client) (*storage.ObjectsService, error) {
+func connect(ctx context.Context, endpoint string, client http.Client) (_ *storage.ObjectsService, found *auth.Credentials, err error) {
 	if strings.HasPrefix(strings.ToLower(endpoint), "https:") {
-		found, err := credentials.DetectDefault(&credentials.DetectOptions{
+		found, err = credentials.DetectDefault(&credentials.DetectOptions{
 			Scopes: []string{storage.DevstorageReadWriteScope}, Client: &http.Client{Timeout: remote.StallTimeout},
 		})
 		if err == nil {
 			err = httptransport.AddAuthorizationMiddleware(&client, found)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("find Google's credentials, as in GOOGLE_APPLICATION_CREDENTIALS: %w", err)
+			return nil, nil, fmt.Errorf("find Google's credentials, as in GOOGLE_APPLICATION_CREDENTIALS: %w", err)
 		}
 	}
 	service, err := storage.NewService(ctx, option.WithHTTPClient(&client), option.WithTelemetryDisabled(),
 		option.WithEndpoint(strings.TrimSuffix(strings.TrimRight(endpoint, "/"), "/storage/v1")+"/storage/v1/"))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return service.Objects, nil
+	return service.Objects, found, nil
 }
 
 func (s *store) Refetch() {
-	if objects, err := s.connect(); err == nil {
+	ctx, cancel := context.WithTimeout(context.Background(), remote.StallTimeout)
+	defer cancel()
+	objects, found, err := s.connect()
+	if err == nil && found != nil { // the token in use may be good for all but one kind of request, and its source down
+		_, err = found.Token(ctx)
+	}
+	if err == nil {
 		s.objects.Store(objects)
 	}
 }

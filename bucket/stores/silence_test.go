@@ -148,3 +148,36 @@ func TestAzureIsAskedToDeleteADirectoryOnlyIfItHasThem(t *testing.T) {
 		t.Error("it did not delete x, y and then their directory")
 	}
 }
+
+func TestADenialCostsNoTokenWhileItsSourceIsDown(t *testing.T) {
+	var fetches atomic.Int32
+	store := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete { // as under a retention policy
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			answer(w, r)
+		}
+	}))
+	defer store.Close()
+	tokens := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/token") && fetches.Add(1) > 1 {
+			w.WriteHeader(http.StatusBadRequest)
+		} else if strings.HasSuffix(r.URL.Path, "/token") {
+			io.WriteString(w, `{"access_token": "good", "token_type": "Bearer", "expires_in": 3600}`)
+		} else {
+			w.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer tokens.Close()
+	setenv(t, "GCE_METADATA_HOST="+tokens.Listener.Addr().String())
+	b := must(stores.Open(t.Context(), "gs://name?endpoint="+store.URL))
+	for began := time.Now(); fetches.Load() < 3 && time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+		wantError(t, b.Delete(t.Context(), "x"), bucket.ErrDenied, "")
+		if _, err := b.List(t.Context(), "x"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n := fetches.Load(); n != 3 {
+		t.Errorf("it asked for a token %d times", n)
+	}
+}

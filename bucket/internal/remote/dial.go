@@ -39,7 +39,8 @@ type host struct {
 }
 
 func newDialer() *dialer {
-	impatient := &net.Resolver{PreferGo: true, Dial: impatiently(new(net.Dialer).DialContext)}
+	// Without StrictErrors, a name whose answer is slow would give way to the next in the search list, which is another host.
+	impatient := &net.Resolver{PreferGo: true, StrictErrors: true, Dial: impatiently(new(net.Dialer).DialContext)}
 	return &dialer{
 		lookups: []func(context.Context, string) ([]net.IPAddr, error){net.DefaultResolver.LookupIPAddr, impatient.LookupIPAddr},
 		connect: (&net.Dialer{Control: limitUnsent}).DialContext,

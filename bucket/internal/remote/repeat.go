@@ -56,7 +56,7 @@ func (r *repeater) patience(k kind) time.Duration {
 	return max(patienceMin, 2*usual)
 }
 
-// succeeded takes in the longest silence of a request. What is usual rises quickly, and falls slowly.
+// succeeded takes in the longest silence of a request that the store has carried out, if only to say no. What is usual rises quickly, and falls slowly.
 func (r *repeater) succeeded(k kind, silence time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -80,6 +80,13 @@ func (r *repeater) grant(k kind) bool {
 	}
 	r.owed, r.uploading = r.owed+copyPrice, r.uploading || k.bytes > 0
 	return true
+}
+
+// refund is for a copy that was quick where the first request was silent. That was a broken path, and no slow store.
+func (r *repeater) refund() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.owed = max(r.owed-copyPrice, 0)
 }
 
 func (r *repeater) release(k kind) {
@@ -126,6 +133,7 @@ func allSilent(attempts []*attempt, limit time.Duration) bool {
 
 // repeat calls send, and again beside that if it goes silent. It returns when none of those calls is running.
 // Once a copy has failed no more are sent, and the others are awaited only while they move.
+// If it was only throttled, they are awaited to their end: the store is busy, and a retry would add to that.
 func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.Context) (T, error)) (none T, _ error) {
 	type result struct {
 		attempt *attempt
@@ -160,8 +168,12 @@ func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.C
 	for growth := time.Duration(1); ; {
 		select {
 		case got := <-results:
+			if silence := got.attempt.moved(); isAnswer(got.err) {
+				if r.succeeded(k, silence); got.attempt.isRepeat && silence < patienceMin {
+					r.refund()
+				}
+			}
 			if got.err == nil {
-				r.succeeded(k, got.attempt.moved())
 				return got.value, nil
 			}
 			failures = append(failures, got.err)
@@ -169,7 +181,7 @@ func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.C
 		case <-poll.C:
 		}
 		switch patience := r.patience(k); {
-		case len(failures) > 0 && allSilent(running, patience):
+		case len(running) == 0, slices.ContainsFunc(failures, isNotThrottling) && allSilent(running, patience):
 			return none, verdict(failures, len(running))
 		case len(failures) == 0 && allSilent(running, growth*patience) && bucket.CheckGuard(ctx) == nil && r.grant(k):
 			start(&attempt{isRepeat: true, movedAt: time.Now()})
@@ -177,6 +189,12 @@ func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.C
 		}
 	}
 }
+
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, bucket.ErrConditionFailed) || errors.Is(err, bucket.ErrNotFound)
+}
+
+func isNotThrottling(err error) bool { return !errors.Is(err, bucket.ErrThrottled) }
 
 // verdict returns the error of a call. Its condition has failed only if that of every
 // copy has, since otherwise the object that stood in one's way may be another's.

@@ -1,8 +1,10 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -127,5 +129,84 @@ func TestNoSingleNameServerOrAddressHoldsUpAConnection(t *testing.T) {
 		rivalIsSilent.Store(false)
 		moved.Store(true)
 		wantQuick("127.0.0.4:1")
+	})
+}
+
+// A put of what is already there is never a success, so successes alone would never teach the repeater how slow the store is.
+func TestAFailedConditionOnASlowStoreIsSoonReportedAsThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRepeater()
+		r.succeeded(putKind(1), time.Millisecond)
+		var err error
+		for range 3 {
+			_, err = repeat(t.Context(), r, putKind(1), func(ctx context.Context) (int, error) {
+				return 0, cmp.Or(wait.Sleep(ctx, 2*time.Second), bucket.ErrConditionFailed)
+			})
+		}
+		if !errors.Is(err, bucket.ErrConditionFailed) {
+			t.Errorf("the third try got %v", err)
+		}
+	})
+}
+
+func TestEveryConnectionMayHangAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			r     = newRepeater()
+			began = time.Now()
+			all   sync.WaitGroup
+		)
+		for range idleConnectionsMax {
+			all.Go(func() {
+				_, _ = repeat(t.Context(), r, kind{operation: "get"}, func(ctx context.Context) (int, error) {
+					if attemptOf(ctx).isRepeat {
+						return 0, wait.Sleep(ctx, 60*time.Millisecond)
+					}
+					return 0, cmp.Or(wait.Sleep(ctx, StallTimeout), bucket.ErrStalled)
+				})
+			})
+		}
+		if all.Wait(); time.Since(began) > 2*time.Second {
+			t.Errorf("the last call took %v", time.Since(began))
+		}
+	})
+}
+
+// A store that throttles turns copies away at once, while it still works on what it has taken.
+func TestACopyThatIsThrottledDoesNotEndASlowRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent atomic.Int32
+		_, err := repeat(t.Context(), newRepeater(), kind{operation: "get"}, func(ctx context.Context) (int, error) {
+			if sent.Add(1) > 1 {
+				return 0, bucket.ErrThrottled
+			}
+			return 0, wait.Sleep(ctx, 10*time.Second)
+		})
+		if err != nil || sent.Load() != 2 {
+			t.Errorf("got %v after %d requests", err, sent.Load())
+		}
+	})
+}
+
+func TestAStoreThatIsSlowByChanceGetsFewCopies(t *testing.T) {
+	const callers, calls = 256, 20
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			r    = newRepeater()
+			sent atomic.Int64
+			all  sync.WaitGroup
+		)
+		for range callers {
+			all.Go(func() {
+				for range calls {
+					_, _ = repeat(t.Context(), r, kind{operation: "get"}, func(ctx context.Context) (int64, error) {
+						return sent.Add(1), wait.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(2*time.Second)))
+					})
+				}
+			})
+		}
+		if all.Wait(); sent.Load() > callers*calls*5/4 {
+			t.Errorf("%d calls made %d requests", callers*calls, sent.Load())
+		}
 	})
 }
