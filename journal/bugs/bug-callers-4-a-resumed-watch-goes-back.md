@@ -12,3 +12,7 @@
 **Still open** if the connection breaks, or the proxy stops before the revision has moved. Take two runs, in which a node is asked for a watch from revision R. In one the client resumes a watch that began after R, and must not get R.
 In the other a program wants R. The bytes are the same. A notice straight after the creation would prevent the first run, but "put, then watch, then read `Events[0]`" is plain use, and would panic with no fault at all.
 A creation's header that is one too high would name a revision that does not exist. `TestAStockClientWhoseConnectionBreaksGetsNoWriteFromBeforeItsWatch` is marked.
+
+## It happens with etcd too
+
+`TestTheGoClientResumesAWatchOfEtcdFromTheWriteBeforeIt` shows it with etcd as the server. So it is listed beside that client.

@@ -22,3 +22,7 @@ To answer "unknown" to both would leave that client no failed compare, and so no
 
 **Left to try.** A second reader showed that this proves too much. "Unknown" is true in both runs, and could be kept for a failed compare whose bytes are those of a write that was applied moments before.
 That needs a digest of each such write on every node. The transaction of the client's lock is [still repeated](bug-answers-6-npm-holds-a-lock-for-good.md).
+
+## It happens with etcd too
+
+`TestNpmIsToldThatACompareWhichWonHasFailedOnEtcdAndCairn` shows it with the real client, against etcd and Cairn alike. So it is listed beside that client.

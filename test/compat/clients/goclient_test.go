@@ -116,3 +116,22 @@ func TestTheGoClientDropsTheReasonForWhichAWatchIsCanceled(t *testing.T) {
 	require.False(t, told)
 	require.NoError(t, ctx.Err())
 }
+
+func TestTheGoClientResumesAWatchOfEtcdFromTheWriteBeforeIt(t *testing.T) {
+	var broken atomic.Bool
+	faulty, sound := dialEtcd(t, tamperWithWatches(func(r *pb.WatchResponse) error {
+		if !r.Created && !broken.Swap(true) {
+			return errBroken
+		}
+		return nil
+	}))
+	ctx := clustertest.Context(t)
+	_, err := sound.Put(ctx, "key", "before")
+	require.NoError(t, err)
+	watch := faulty.Watch(ctx, "key")
+	_, err = sound.Put(ctx, "key", "after") // whose event is lost with the connection
+	require.NoError(t, err)
+	r := <-watch
+	require.NotEmpty(t, r.Events)
+	require.Equal(t, "before", string(r.Events[0].Kv.Value))
+}

@@ -30,3 +30,12 @@ func TestNodeClientKeepsItsOtherWatchesWhenOneLosesItsPermission(t *testing.T) {
 	output, err := node.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
+
+// The client repeats the transaction by itself, and shows only the answer to the repeat.
+func TestNpmIsToldThatACompareWhichWonHasFailedOnEtcdAndCairn(t *testing.T) {
+	onBoth(t, func(t *testing.T, address string) {
+		output, err := exec.CommandContext(clustertest.Context(t), "node", "node/repeated.js", address).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Equal(t, "succeeded: false, value: mine\n", string(output))
+	})
+}
