@@ -19,9 +19,8 @@ var benchKeys = flag.Int("keys", 600_000, "how many keys the benchmarks have")
 
 // A fleet is a node whose keys have large values, and are written at random.
 type fleet struct {
-	keeper *Keeper
-	state  *store.State
-	value  []byte
+	state *store.State
+	value []byte
 }
 
 func (f *fleet) State() *store.State       { return f.state }
