@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	h "promises/history"
@@ -119,7 +120,11 @@ func (t *turn) rebuildHead(rollBack bool, prepare func()) {
 			}
 			err = t.inherit(tool, name, "", func(ctx context.Context) error {
 				after, _ := filepath.Glob(objects + "*")
-				heir.Deleted = slices.DeleteFunc(before, func(path string) bool { return slices.Contains(after, path) })
+				// The copy has also been adopted, which puts a new anchor in the place of the old.
+				isAnchor := func(path string) bool { return strings.Contains(filepath.Base(path), "%2Fanchor.") }
+				heir.Deleted = slices.DeleteFunc(before, func(path string) bool {
+					return slices.Contains(after, path) || isAnchor(path) && slices.ContainsFunc(after, isAnchor)
+				})
 				return t.rec.VisitHeir(ctx, t.addr(t.Profile.Nodes, portClient), heir, []*h.Heir{t.rec.Original()}, "")
 			})
 		}
