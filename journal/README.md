@@ -67,6 +67,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [11](11-s3-client.md) The S3 client: one attempt, a guard at the socket, and a probe
 - [12](12-dev-processes.md) `cairn dev`: children tied by pipes
 - [920](920-a-checkpoint-on-each-disk.md) A checkpoint of the keys on each node's disk
+- [973](973-the-checkpoint-under-test.md) The checkpoint, read and tried by somebody else
 - [13](13-log-writes.md) How the local log writes
 - [14](14-torn-or-damaged.md) Telling a torn log from a damaged one
 - [15](15-peer-streams.md) Streams between nodes
