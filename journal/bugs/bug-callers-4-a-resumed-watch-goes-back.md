@@ -16,3 +16,7 @@ A creation's header that is one too high would name a revision that does not exi
 ## It happens with etcd too
 
 `TestTheGoClientResumesAWatchOfEtcdFromTheWriteBeforeIt` shows it with etcd as the server. So it is listed beside that client.
+
+## Second reading
+
+**Shown with etcd.** The test passed. It breaks the stream of the real client in an interceptor, with etcd as the server, and the first event is the write from before the watch.

@@ -15,3 +15,7 @@
 **Why no node can fix it.** In one run gRPC repeats a put, and in another a program makes it twice. The nodes get the same bytes. The manual and the recipe say to keep `mode tcp`.
 
 **Test.** `TestAWriteIsAppliedOnceThoughABalancerSaysThatItWasNotProcessed` in internal/server/proxy is marked. It plays the balancer's part.
+
+## Second reading
+
+**Seen with etcd once, and no test repeats that.** The evidence is the second row of the table: one run with the real HAProxy, in which two keys were put twice. The reader did not repeat it. That is enough to place the fault in HAProxy, and the compatibility page now says that it rests on one run.

@@ -26,3 +26,7 @@ That needs a digest of each such write on every node. The transaction of the cli
 ## It happens with etcd too
 
 `TestNpmIsToldThatACompareWhichWonHasFailedOnEtcdAndCairn` shows it with the real client, against etcd and Cairn alike. So it is listed beside that client.
+
+## Second reading
+
+**Shown with etcd.** The test passed with the real client against etcd and against Cairn. It shows the repeat after a broken connection, and the false "compare failed". The repeat after a deadline, and a write that is applied twice, come from the same retry in the client, but no test shows them with etcd.

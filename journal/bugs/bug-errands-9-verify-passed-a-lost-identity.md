@@ -32,3 +32,9 @@ The test is no longer marked. `TestALeaderCompletesTheIdentityOfAnEarlierRelease
 
 **A test that this changed.** `TestARebuildCanBeInterruptedAtEachOfItsRequests` demands that a recovery changes no object but the head. A recovery has always written the ledger, but the test's bucket used to have none beforehand, so it was not compared.
 With a ledger from the start, the test failed on every run. It now demands that the ledger is still sound, has grown, and ends beyond the recovered cluster's revision. Every other object is compared as before.
+
+## Second reading
+
+**The changed test is as strict as before, and checks one thing more.** The loop compares only objects that were there beforehand, and the ledger used not to be, so it never covered the ledger.
+Every object that it did cover is still compared byte for byte, and the workload, the interruptions and the checks of the keys are unchanged. The new check fails if the ledger is missing, cannot be decoded, has not grown, or ends at or below the recovered revision.
+It passed in the reader's one run.

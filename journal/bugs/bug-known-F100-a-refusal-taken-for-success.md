@@ -5,3 +5,7 @@
 **Why it is open.** It notices only the end of its stream. A node ends one that has had no watch yet. To end any other would take its running watches, which go on with etcd.
 
 **Tests.** In test/compat/clients, `TestPythonClientIsToldThatALaterWatchWasRefused` is marked, in place of a test that demanded the fault of Cairn. `TestPythonClientsHaveTheirFaultsOnEtcdToo` still shows it on etcd.
+
+## Second reading
+
+**Shown with etcd.** The cases `grpc_missing_right` and `grpc_stale_token` passed, with the real client.

@@ -5,3 +5,7 @@
 **Why it is open.** After a timeout it takes the next answer for the watch that it asks for next. If the late answer is already on its way, the server has sent nothing wrong, and cannot call it back.
 
 **Tests.** In test/compat/clients, `TestPythonClientGivesAWatchNoEventOfAnother` is marked, in place of a test that demanded the fault of Cairn. `TestPythonClientsHaveTheirFaultsOnEtcdToo` still shows it on etcd.
+
+## Second reading
+
+**Shown with etcd.** The case `grpc_late_answer` passed, with the real client.
