@@ -53,3 +53,5 @@ a page may take three minutes, and only its outcome counts for readiness.
 In 75 s with such pages, v0.4.0 deleted no chunk and was unready in 29 of 75 samples. This build deleted 21, and was never unready.
 To delete by the difference between two heads would need no listing, but the rules that spare
 other attempts at a chunk are stated over a listing, and were left alone.
+
+[970](970-trying-the-stores.md) found five faults in this, and lifted the limit of 32 requests that hang at once.
