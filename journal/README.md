@@ -389,6 +389,7 @@ Each is true of the commits that it names.
 - [963](963-trying-times-leases-and-roles.md) Trying `--time`, key leases and roles, and a second reading of their tests
 - [925](925-a-backup-that-checks-itself.md) A backup that checks itself
 - [966](966-a-stop-that-waited-for-the-disk.md) A stop that waited for a slow disk
+- [970](970-trying-the-stores.md) Trying the repeats, the lookups and the chunks' folders
 - [985](985-the-manual-for-a-newcomer.md) The manual, for an engineer who is new to Cairn
 
 ## Bugs
