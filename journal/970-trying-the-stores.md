@@ -60,7 +60,7 @@ So 7,200 folders would take about a second to list. No client waits for that, an
 | The head is lost, and `cairn recover` finds the unnamed chunks | Passed. |
 | v0.4.0's head is put back, with no disks or records left; a node refuses to start, and a recovery keeps it all | Passed. |
 | A change of key with a tenth of the requests 1.5 to 3 s late, and a paused leader | Passed. |
-| `test/promises`, seed 970, encrypted, with churn: `rotate-key-storm`, `drop-key-pause-leader`, `rotate-key-bucket-errors`, `restore` | Passed. The paused leader cost 4.6 s, on three cores that ran other clusters too. |
+| `test/promises`, seed 970, encrypted, with churn: `rotate-key-storm`, `drop-key-pause-leader`, `rotate-key-bucket-errors`, `restore` | Passed. The longest gap, 4.6 s, came as all nodes restarted without the old key. A successor served 0.4 s after the pause. |
 | 30 s each of 2 s puts, a link of 150 kB/s, and throttling with 1 s of latency | Passed. Parts were put 6 times for 4 names, 8 for 8, and 10 for 8. Five deletions that were throttled took ten requests. |
 | `test/stores/run`, before and after the fixes | Passed on all three. |
 | The two tests of 957, and the leader that is paused past its lease | Passed once each. |
