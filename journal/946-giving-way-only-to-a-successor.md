@@ -45,3 +45,17 @@ A healthy cluster makes no further request.
 **No model.** None of these rules bears on safety: they decide only who tries, and when. What could go wrong is timing, which the simulation has and a model has not.
 
 **Tests.** The stories and planted mistakes of test/sim/cuts_test.go.
+
+## Seeds, and real processes
+
+With all of this, the 34,000 fresh seeds from 945,000,001 passed, and so did the share of each other kind but those with checkpoints: 1,700 of `TestCutSeeds`, and 3,200 with zones.
+The machine was too busy for the 50,000 that were meant. The next is 945,034,001. Two later changes, to key leases and to times, were not in that build.
+
+Seed 7101205 of `TestOutageSeeds`, from another run, fails before its outage begins, and is not mended. A node that restarts draws two reads at a time for 764 chunks, which takes 55 s, and the script allows a restart 30 s.
+
+| real processes, one run each | longest time without a write | before |
+|---|---|---|
+| a leader of five is cut off as a voter restarts | 2.2 s; 8.0 s at the majority | 20 to 21 s |
+| the same, with the cut first | 2.4 s; 8.4 s at the majority | 20 s |
+| three zones apart, six nodes | 1.7 s | 12 to 13 s |
+| the same, five nodes | 1.4 s | 20 to 21 s |
