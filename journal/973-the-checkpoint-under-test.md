@@ -41,3 +41,7 @@ Whether the checkpoint's syncs slow the log's is still not measured.
 
 *rebuild-old-head* and *rebuild-missing-head* require that `recover` deletes no object. They work on a copy at another endpoint, so they also run `cairn adopt`, which replaces the identity's anchor, as it must.
 The harness took that for a deletion by `recover`. It now excuses an anchor if another is in its place, and nothing else.
+
+## Second reading of the change to the checker
+
+It is as strict for data. It passes over a missing anchor only if another anchor is there, and `cairn adopt` is documented to replace that one object. Every other deletion still counts.
