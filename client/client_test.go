@@ -45,6 +45,9 @@ func dial(t *testing.T, endpoints ...string) *client.Client {
 }
 
 func TestWritesApplyOnceThroughLostRepliesAndLateCopies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	node := apitest.NewNode(t)
 	const writers, writes = 8, 25
 	late := make(chan store.Proposal, 100*writers*writes)
@@ -215,6 +218,9 @@ func TestNothingIsWrittenToAServerThatIgnoresIDs(t *testing.T) {
 
 // The cluster is asked whether the refusal of a repeat holds for all copies, and may be slow to say.
 func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	node := apitest.NewNode(t)
 	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
@@ -241,6 +247,9 @@ func (f foreigner) Cluster() etcdapi.Cluster {
 }
 
 func TestAClientKeepsToItsFirstCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	c, other := connect(t, apitest.NewNode(t), nil), apitest.NewNode(t)
 	_, address := other.Serve(t, foreigner{other}, etcdapi.Options{})
@@ -294,6 +303,9 @@ func TestAClientTurnsToItsFormerEndpointsOnceTheLastHasDied(t *testing.T) {
 
 // The program may be pointing it at a recovery that is still starting, while the original goes on.
 func TestAClientThatIsMovedAwayFromAllItsNodesDoesNotTurnBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	node := apitest.NewNode(t)
 	_, first := node.Serve(t, node, etcdapi.Options{})
 	_, second := node.Serve(t, node, etcdapi.Options{})

@@ -115,6 +115,9 @@ func TestMistakesAreReported(t *testing.T) {
 }
 
 func TestANodeWithABucketWaitsForInit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	dir := filepath.Join(t.TempDir(), "bucket")
 	n, err := embed.Start(t.Context(), embed.Config{Bucket: "file://" + dir, DataDir: t.TempDir()})
 	check(t, err)
@@ -138,6 +141,9 @@ func BenchmarkStartAndClose(b *testing.B) {
 }
 
 func TestEmbeddedNodesOpenTheLineOfSuccession(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	bucket := "file://" + t.TempDir()
 	check(t, embed.Init(t.Context(), bucket))
 	var last *embed.Node

@@ -11,6 +11,9 @@ import (
 )
 
 func TestANodeStaysInItsDirectoryWhenItsHostMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Chdir(t.TempDir())
 	n := start(t, embed.Config{DataDir: "data"})
 	t.Chdir(t.TempDir())

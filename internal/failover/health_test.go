@@ -163,6 +163,9 @@ func TestANodeThatGetsOnlySmallPacketsIsLeftAndNotUsedAgain(t *testing.T) {
 
 // Each new connection to it works, until a response is large.
 func TestANodeWhoseLargeAnswersAreLostIsPassedOverWhileAnotherIsReady(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r := newRig(t, etcdapi.Options{})
 	r.put("large", make([]byte, 8*packetBytes))
 	victim := r.inUse()
@@ -186,6 +189,9 @@ func TestANodeWhoseLargeAnswersAreLostIsPassedOverWhileAnotherIsReady(t *testing
 }
 
 func TestANodeWhoseDataIsStaleIsLeftUntilItCatchesUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r := boundedRig(t)
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})

@@ -67,6 +67,9 @@ func TestNoCallReachesAnotherClusterThatHoldsAnAddress(t *testing.T) {
 }
 
 func TestCallsAndWatchesEndWhenTheEndpointsLeadToAnotherCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r, other := newRig(t, etcdapi.Options{}), newCluster(t, etcdapi.Options{}, 8)
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
@@ -190,6 +193,9 @@ func TestANamedClusterThatWasRecoveredIsServedFromMostOfItsEndpoints(t *testing.
 }
 
 func TestAReadOnlyNodeTakesNoCall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	r, mirror := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 7)
 	mirror.servers[0].change(func(c *etcdapi.Cluster) { c.ReadOnly = true })

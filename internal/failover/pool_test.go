@@ -158,6 +158,9 @@ func TestAnAnnouncedAddressIsUsedOnlyIfItLeadsToThatMember(t *testing.T) {
 }
 
 func TestWithNoNodeOnlyCallersThatRequireALeaderAreTold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	r := newRig(t, etcdapi.Options{})
 	patient := r.watch()
 	patient.create(&pb.WatchCreateRequest{Key: []byte("key")})

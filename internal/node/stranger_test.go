@@ -35,6 +35,9 @@ func TestOnlyTheRecordsOfAnotherHomeAreKeptFromTheReplica(t *testing.T) {
 
 // Either way the read of the identity does not show that the records were a copy's.
 func TestACopysRecordIsKeptFromTheReplicaThoughItsIdentityIsNotRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for _, leadsHome := range []bool{false, true} {
 		m := joinAlone(t)
 		defer m.log.Close()

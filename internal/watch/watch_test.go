@@ -109,6 +109,9 @@ func torment(r rig, random *rand.Rand) {
 
 // No later event may be needed to push out an earlier one, whoever was to carry it.
 func TestAWholeCrowdHasEachBurstBeforeTheNext(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	run(t, historytest.Options{}, Options{StreamBytes: 256}, func(r rig) {
 		random := rand.New(rand.NewPCG(1, 2))
 		clients := make([]*client, 2*promptMax)

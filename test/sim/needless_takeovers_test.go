@@ -7,6 +7,9 @@ import (
 )
 
 func TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	tell(t, usualPlan(3, 3), func(w *world) {
 		for _, n := range w.nodes {
 			n.weather.refusesReads = true

@@ -92,6 +92,9 @@ func TestNewVotersHaveEveryConfirmedWriteOnceTheHeadNamesThem(t *testing.T) {
 
 // The old leader has more entries than the bucket, but of a branch that nobody confirmed.
 func TestALongerLogThatLacksTheFlushedTipIsPassedOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	p := usualPlan(2, 1)
 	p.config.Lease, p.bucketLatency = 2*second, 20*ms
 	tell(t, p, func(w *world) {

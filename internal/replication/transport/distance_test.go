@@ -32,6 +32,9 @@ func (c distantConn) Write(b []byte) (int, error) {
 }
 
 func TestPeersConnectThoughARoundTripTakesOverASecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	var d directory
 	distant := func(c *Config) { c.Listener = distantListener{c.Listener, 1200 * time.Millisecond} }

@@ -376,6 +376,9 @@ func accountOfAddress(t *testing.T) (fixture, *quota.Account) {
 }
 
 func TestAGuessLeavesTheLineSoonAfterItsCaller(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	f, account := accountOfAddress(t)
 	defer must(account.Begin(t.Context(), quota.Hashing, math.MaxInt64))() // as a long line of guesses would

@@ -107,6 +107,9 @@ func TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind(t 
 }
 
 func TestANodeThatIsLeftBehindSendsAwayObserversAndLeavesNoPlaceWithoutItsWaiter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	node, campaign := strandAnElection(t)
 	must(node.Submit(t.Context(), store.Proposal{Command: store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("e/winner")})}))
 	if err := <-campaign; err != nil {

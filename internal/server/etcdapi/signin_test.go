@@ -78,6 +78,9 @@ func TestANodeThatCannotWriteStillSignsReadersIn(t *testing.T) {
 
 // etcdctl gives a sign-in 2 s.
 func TestASignInWaitsForNoWriteAtANodeThatCannotWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	node := populated(t)
 	administer(node, enable)
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, _ store.Proposal) (store.Result, error) {

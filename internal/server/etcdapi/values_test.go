@@ -96,6 +96,9 @@ func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *te
 }
 
 func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	// scratch has room for so many looks at it.
 	scratch := func(looks int) *etcdsnap.Scratch {
 		return &etcdsnap.Scratch{Dir: t.TempDir(), SpareBytes: func() (int64, error) {

@@ -215,6 +215,9 @@ func TestAWatchThatRequiresALeaderEndsWithoutOne(t *testing.T) {
 }
 
 func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	f, ctx := serve(t), t.Context()
 	must(f.Put(ctx, "a", ""))
 	state := f.node.History.Current()
@@ -231,6 +234,9 @@ func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
 }
 
 func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
 	for range 4 {
 		n.Put("a", "")

@@ -82,6 +82,9 @@ func TestRemovingACAClosesItsClientsConnections(t *testing.T) {
 }
 
 func TestABadListHoldsUpNoRemovalOfACA(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(30*time.Second, cancel).Stop() // at a deadline, the server would end the stream too

@@ -93,6 +93,9 @@ func TestWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
 }
 
 func TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	writer, conn := startSmall(t, 8<<20)
 	browser := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}}
 	browser.Protocols.SetUnencryptedHTTP2(true)
@@ -123,6 +126,9 @@ func TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead(t *testing.T) {
 }
 
 func TestRequestsWhoseAnswersAreNotReadStayWithinTheProxysLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	writer, conn := startSmall(t, 8<<20)
 	var streams []pb.Watch_WatchClient
 	for range 20 {
@@ -313,6 +319,9 @@ func TestAWriteWhoseResponseWaitsItsTurnIsAppliedOnce(t *testing.T) {
 }
 
 func TestListsThatWaitTheirTurnStayWithinTheProxysLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	c := crowd(t)
 	before := liveBytes()
 	for range 100 {

@@ -100,6 +100,9 @@ func withSiblingRight(t *testing.T) twoWatches {
 
 // A stream that had to be resumed could meet any of these on its way.
 func TestALostRightExposesNoOtherWatchOfTheStockClient(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for name, meanwhile := range map[string]func(twoWatches){
 		"to a compaction": twoWatches.compactAhead,
@@ -217,6 +220,9 @@ func withDamage(t *testing.T) (n *historytest.Node, node *apitest.Node, lost str
 }
 
 func TestDamageLeavesTheStockClientItsStreamAndItsOtherWatches(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for name, options := range map[string][]clientv3.OpOption{
 		"an event":         {clientv3.WithRev(2)},

@@ -76,6 +76,9 @@ func (f foreigner) Cluster() etcdapi.Cluster {
 }
 
 func TestPackageClientDoesNotFollowAProxyToAnotherCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	node, other := apitest.NewNode(t), apitest.NewNode(t)
 	_, first := node.Serve(t, node, etcdapi.Options{})

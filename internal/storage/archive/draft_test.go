@@ -233,6 +233,9 @@ func (l coldLeader) Retain(*store.State) (Loader, func(int)) {
 }
 
 func TestADraftIsSoundHoweverItsLeadersDie(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	rapid.Check(t, func(r *rapid.T) {
 		draw := func(name string, options ...int) int { return rapid.SampledFrom(options).Draw(r, name) }
 		l := NewLeader(t, Options{

@@ -74,6 +74,9 @@ func archived[W archiver](newWriter func(io.Writer) W, members ...[]byte) []byte
 }
 
 func TestAPackedSnapshotIsReadUnlessItIsCutShortOrDamaged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	state := sample(100, 100)
 	file, other := save(t, state), []byte(`{"desiredState": {}}`)
 	// Without its hash, only the packing can tell of a wrong byte.

@@ -25,6 +25,9 @@ func changedBetween(records []entry.Record, r entry.KeyRange, from, until int64)
 }
 
 func TestACompactionIsSkippedOnlyIfItTookNoChangeAndNoJump(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	skips := 0
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

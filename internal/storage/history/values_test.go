@@ -145,6 +145,9 @@ func TestALiveValueThatTheBucketHasDroppedIsNotRetained(t *testing.T) {
 }
 
 func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		const keys, valueBytes, rounds = 64, 256 << 10, 12
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})
@@ -168,6 +171,9 @@ func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {
 }
 
 func TestPinnedValuesStayForAsLongAsItTakesWhileOtherGarbageGoes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		const keys, valueBytes, rounds = 64, 256 << 10, 12
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})

@@ -200,6 +200,9 @@ func (t *trial) failFrom(n, few int, err error) (struck func() bool) {
 var errPowerLost = errors.New("power lost")
 
 func TestACrashAtAnyOperationLosesNothingSynced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := range uint64(4) {
 		for at, struck := 0, true; struck; at++ {
 			tr := newTrial(t, seed)
@@ -214,6 +217,9 @@ func TestACrashAtAnyOperationLosesNothingSynced(t *testing.T) {
 }
 
 func TestCrashesUponKillsUponCrashesLoseNothingSynced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for seed := range uint64(40) {
 		tr := newTrial(t, seed)
 		for range 40 {

@@ -230,6 +230,9 @@ func TestEveryMomentSinceTheFirstSnapshotCanBeRestoredAndNoOther(t *testing.T) {
 }
 
 func TestKilledAtAnyRequestItRestoresAPrefixAndGoesOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for allowed, killed := int64(0), true; killed; allowed++ {
 		w := newWorld(t)
 		var requests atomic.Int64

@@ -170,6 +170,9 @@ func TestNodesStopBeforeTheEmulatorAndNothingIsLeft(t *testing.T) {
 }
 
 func TestAKilledNodeReturnsAndAPausedOneStillStops(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	r := start(t, freePort(t))
 	for i, s := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {

@@ -182,6 +182,9 @@ func (r logRules) receive(s *logState, m message) {
 }
 
 func TestRelayingLosesNothingAndShowsOnlyWhatIsConfirmed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	trace, states := search(logState{}, logRules{}.steps, (*logState).unsafe)
 	if trace != "" {

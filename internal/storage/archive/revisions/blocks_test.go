@@ -134,6 +134,9 @@ func TestNoTwoHistoriesOfAFamilyShareARevision(t *testing.T) {
 }
 
 func TestYearsOfDailySnapshotsAndWeeklyDrillsKeepTo14Digits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	t.Parallel()
 	for _, c := range []struct{ writesPerSecond, years int64 }{{10, 20}, {3000, 20}, {30_000, 20}, {200_000, 8}} {
 		f := newTestFamily(t)
