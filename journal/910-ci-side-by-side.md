@@ -29,5 +29,39 @@ in one process that also relayed all their links. So the machine mostly waited, 
 No test's limit, load or seed changed. `-timeout`, which only guards against a hang, now applies to each test in place of each package.
 Vet and staticcheck now cover every module, with the tags `tools` and `apiextensions`. A skip passes only if `.ci/skips` expects its reason.
 
-About 70 tests that take over three seconds now skip under `-short`, as CONTRIBUTING.md asks. The stages `tests` and `simulation` run them all.
+About 110 tests that take over two seconds now skip under `-short`, as CONTRIBUTING.md asks. The stages `tests` and `simulation` run them all.
 None was moved to `testing/synctest`: a test that only waits books next to nothing, and none is on the critical path.
+
+Every test function of 89b83890 outside the simulation (2,012) was compared with the runner's verdicts. Seven had none, and the old CI ran none of them either:
+the six of test/promises/fault, and the API server's unmodified integration tests. All 477 of the simulation and the models had one.
+
+## What each stage takes
+
+These are from a machine whose load was 100 to 400 from other work, which inflates both columns. No quiet run has been made yet.
+
+| stage | core-seconds | its longest test, s |
+|---|---|---|
+| builds: nothing changed; a new clone; a cold cache | 350; 1,900; about 5,500 | |
+| lint | 300 to 500 | |
+| simulation | 7,100, of which 1,200 went to four mistakes whose seeds were stale | `TestSeeds` and the mistakes, 1,700 core-seconds each, on all cores |
+| tests | 2,800 to 3,250 | 110 |
+| race | 6,000 | 180 |
+| race-in-nodes | 4,600 | 280 |
+| compat, in three ways | 1,270 | 300 |
+| kubernetes, in three ways | 670 | 220 to 410 |
+| promises, ops, release, stores | 250 | 60 |
+
+So processor time binds, and no one test does. About 24,000 core-seconds are 12.5 minutes of 32 cores with none idle.
+
+## Tests that failed by chance
+
+| test | cause | what was done |
+|---|---|---|
+| `TestRoutesRideOutTheLossOfTheirNode`, `TestRandomMixOfFaults` | Five or six clusters shared one process, and so one share of a busy machine. Nodes logged stalls of a second. | Two run at once under the race detector, and three without. |
+| Eight more stories with the detector in the nodes, in the first run | The costs were guessed, and the disk was shared. Stops timed out, and nodes were not ready in time. They were not traced one by one. | Recorded costs, the meter, and a disk for each. |
+| `TestABadEventIsCaught/dropped`, `TestAWriteWhoseReplyIsLostTakesEffectOnce` | The generator sends at a fixed rate to a few keys. Once starved, its waiting writes conflict, and it never catches up. With three cores the second takes 1 s. | Nothing but the packing. |
+| `TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo` | Under the detector it needs 165 core-seconds within its two minutes, and did not get them. | Nothing but the packing. |
+| `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed/cloned`, once | The product's. A follower lost its leader, and followed the clone's leader 60 ms before it halted. At home it then refused to start, since its disk held an epoch of which the bucket has no trace. | Open. |
+
+Two stories skip themselves if the machine is too slow for their setting: `TestLeaderWithALongTimeoutUploadsNothingAfterAShorterPause` and
+`TestAHaltedNodeWithAConfirmedWriteDoesNotSendTheOperatorToASecondWinner`. Such a skip now fails the run. Neither skipped in these runs.
