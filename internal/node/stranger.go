@@ -16,7 +16,8 @@ import (
 
 // An endpoint may begin to lead to a copy of the bucket, which other nodes have taken further. Its head then passes
 // every check by numbers, and the replica would give up its log and backlog for it. So a running node
-// takes no peer of another identity, and checks a head whose holder it has not met as a starting node does.
+// checks a head whose holder it has not met as a starting node does. A peer's messages bring a head and entries
+// that nothing checks in that way, so it takes no peer of another identity, or from a store whose head it would refuse.
 
 // An adoption is the head.Loss of a bucket that has another identity than this node.
 // That may be the node's own prefix, put back. But it may as well be a copy beside a home that goes on, so the node never joins it unasked.
@@ -31,10 +32,38 @@ func (adoption) Error() string {
 // readPeersRecord returns the record by which a peer is let in.
 func (m *member) readPeersRecord(ctx context.Context, name string) (head.Node, error) {
 	record, err := m.archive.ReadNode(ctx, m.peers.Cluster, name)
-	if err == nil && m.isOtherIdentity(record.Identity) {
+	if err != nil {
+		return head.Node{}, err
+	}
+	if m.isOtherIdentity(record.Identity) {
 		return head.Node{}, errors.New("its record is of another home of the cluster: one of the two nodes has not restarted since `cairn adopt`")
 	}
-	return record, err
+	if err := m.refuseClonesRecord(ctx, record); err != nil {
+		return head.Node{}, fmt.Errorf("its record is not shown to be from this node's own bucket: %v", err) // not wrapped: only the head halts a node
+	}
+	return record, nil
+}
+
+// refuseClonesRecord tells a record that has just been read in a clone, which has this node's identity, by the head beside it.
+// A peer whose record shows that the bucket has lost its newest head is let in, since it may hold what was confirmed since.
+func (m *member) refuseClonesRecord(ctx context.Context, record head.Node) error {
+	known := m.head.Load()
+	if record.Seen.SameLeader(known) || known.Voters.Contains(record.Member) {
+		return nil
+	}
+	v, err := m.archive.ReadHead(ctx)
+	if err != nil && !head.IsLoss(err) {
+		return err
+	}
+	if err == nil && record.Seen.Check(&v.Head) == nil {
+		return m.refuseStranger(ctx, &v.Head)
+	}
+	// The head does not account for the record. That is also how it looks if the endpoint has led home between the two reads.
+	again, err := m.archive.ReadNode(ctx, m.peers.Cluster, record.Name)
+	if err == nil && again.Member != record.Member {
+		return errors.New("the bucket no longer has the record that it has just given")
+	}
+	return err
 }
 
 func (p *deps) isOtherIdentity(id uint64) bool { return id != 0 && id != p.identity }

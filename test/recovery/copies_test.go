@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/test/cluster"
@@ -24,7 +25,11 @@ func startBehindAName(t *testing.T, flags ...string) (s *lossScene, leadTo func(
 	t.Parallel()
 	var store atomic.Pointer[lossScene]
 	front := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
-		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(store.Load().EmulatorURL(), "http://")
+		to := store.Load()
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(to.EmulatorURL(), "http://")
+		if strings.HasSuffix(r.Out.URL.Path, "/head") {
+			time.Sleep(to.headDelay)
+		}
 	}})
 	t.Cleanup(front.Close)
 	s = newLossScene(t, cluster.Config{EmulatorFlags: quickBucket, Flags: append(flags, "--bucket", "s3://cairn/"+cluster.Prefix+"?endpoint="+front.URL)})
@@ -79,7 +84,17 @@ func TestNodesThatHaveMetACloneGoOnAtHomeWithoutARestart(t *testing.T) {
 	s.requireAllKept()
 }
 
+// The nodes read the clone's records, and reach its leader, before they have seen its head.
+func TestARunningNodeDoesNotFollowTheLeaderOfAClone(t *testing.T) {
+	s := visitACopy(t, clonedWithASlowHead, "leads to a clone")
+	s.killAll()
+	s.startAll()
+	s.must(s.AwaitReady(s.ctx))
+	s.requireAllKept()
+}
+
 const (
+	clonedWithASlowHead   = "cloned, with a slow head"
 	adoptedInAnOutage     = "recovered by the same URL in an outage"
 	adoptedInAQuietOutage = adoptedInAnOutage + " with no writes"
 )
@@ -104,7 +119,7 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 	onCopy := newLossScene(t, cluster.Config{Replicas: 1, NoInit: true, EmulatorFlags: quickBucket})
 	s.cloneInto(onCopy)
 	open := func() {
-		if kind == "cloned" {
+		if strings.HasPrefix(kind, "cloned") {
 			onCopy.setEndpoints() // which lets a node start, as it would by the very same URL
 			return
 		}
@@ -150,11 +165,17 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 	}
 	s.must(err)
 
+	if kind == clonedWithASlowHead {
+		onCopy.headDelay = 700 * time.Millisecond
+	}
 	leadTo(onCopy)
 	for _, n := range s.Nodes() {
 		s.must(cluster.Await(s.ctx, n.Name+" to refuse the copy", func(context.Context) error {
 			if strings.Contains(n.Log(), "starting over") {
 				t.Fatal(n.Name, "has given up its own bucket for the copy")
+			}
+			if strings.Contains(n.Log(), "leader=stranger") {
+				t.Fatal(n.Name, "has followed the copy's leader")
 			}
 			return mustMention(n.Log(), complaint)
 		}))

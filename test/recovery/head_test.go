@@ -36,6 +36,8 @@ type lossScene struct {
 
 	mu        sync.Mutex       // guards confirmed
 	confirmed map[string]int64 // revisions, by key
+
+	headDelay time.Duration // of each request for the head that comes by the name of startBehindAName
 }
 
 func startLoss(t *testing.T, replicas int, flags ...string) *lossScene {

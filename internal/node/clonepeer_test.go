@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
+)
+
+// A leader's messages carry its head and its entries, so to let a clone's node in is to take the clone's history.
+func TestANodeOfACloneIsNotLetInByItsRecord(t *testing.T) {
+	type stores struct{ home, clone *archivetest.Leader }
+	for name, c := range map[string]struct {
+		// arrange returns the store that the endpoint leads to, and the head that the peer's record there tells of.
+		arrange func(stores) (*archivetest.Leader, head.Head)
+		letIn   bool
+	}{
+		"the clone's leader": {func(s stores) (*archivetest.Leader, head.Head) { return s.clone, s.clone.Head() }, false},
+		"one with an older record": {func(s stores) (*archivetest.Leader, head.Head) {
+			return s.clone, head.Head{Cluster: s.home.Head().Cluster}
+		}, false},
+		"the endpoint leads home before the head is read": {func(s stores) (*archivetest.Leader, head.Head) {
+			s.home.Bucket.Intercept(func(_, name string) error {
+				if name == objname.Head {
+					return s.home.Bucket.Bucket.Delete(context.Background(), objname.Node(s.home.Head().Cluster, "peer"))
+				}
+				return nil
+			})
+			return s.home, s.clone.Head()
+		}, false},
+		"a successor at home": {func(s stores) (*archivetest.Leader, head.Head) {
+			s.home.TakeOver()
+			return s.home, s.home.Head()
+		}, true},
+		"a successor whose head was replaced by an older one": {func(s stores) (*archivetest.Leader, head.Head) {
+			later := s.home.Head()
+			later.Epoch, later.Counter = later.Epoch+1, later.Counter+1
+			return s.home, later
+		}, true},
+		"a successor whose head was damaged": {func(s stores) (*archivetest.Leader, head.Head) {
+			s.home.TakeOver()
+			s.home.FlipByte(objname.Head, 40)
+			return s.home, s.home.Head()
+		}, true},
+		"a witness against a second branch": {func(s stores) (*archivetest.Leader, head.Head) {
+			s.home.TakeOver()
+			return s.clone, s.home.Head()
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			home, _ := archivetest.NewSpillingLeader(t)
+			known, clone := home.Head(), home.CopyBucket()
+			clone.Run(2, 30)
+
+			m := joinAlone(t)
+			defer m.log.Close()
+			store, seen := c.arrange(stores{home, clone})
+			m.archive, m.peers.Cluster = archive.New(store.Bucket, home.Archive.Options()), known.Cluster
+			m.head.Store(&known)
+			archivetest.Must(0, m.archive.PutNode(t.Context(), head.Node{Member: head.Member{Name: "peer"}, Seen: seen.Mark()}))
+			answer := make(chan error, 1)
+			go func() {
+				_, err := m.readPeersRecord(t.Context(), "peer")
+				answer <- err
+			}()
+			for len(answer) == 0 { // the member does not run, so that it learns nothing by itself
+				m.inboxMu.Lock()
+				inputs := m.inbox
+				m.inbox = nil
+				m.inboxMu.Unlock()
+				for _, input := range inputs {
+					input()
+				}
+			}
+			if err := <-answer; (err == nil) != c.letIn {
+				t.Errorf("it is to be let in: %t, but got %v", c.letIn, err)
+			}
+		})
+	}
+}
