@@ -42,7 +42,11 @@ in seven kinds of fault, and one lease ended 24 s late. Those logs were not kept
 ## The test of a jumping clock
 
 `TestRestoreByTimeIsExactDuringAndAfterAJumpOfTheLeadersClock` failed a fourth time, and not for load. It set the jump 5 s ahead and then started the node, but a first start runs `cairn init`, which takes 4 s at the emulator's default latency.
-So the node started inside the jump, and `--time` rightly refused. The cluster is now made before the time is chosen. Its limits, timing and writes are as they were, and it passes. **This change has had no second reader.**
+So the node started inside the jump, and `--time` rightly refused. The cluster is now made before the time is chosen. Its limits, timing and writes are as they were, and it passes.
+
+**A second reader finds it as strict.** The five seconds, the three of the jump, the writes and the demand for the exact revision at every time are untouched, and a refusal still fails. `Prepare` runs the same `cairn init`, once, and never had the jumping clock.
+The test is older than `cairn init`, so this gives back the writes before the jump that it was written with. A start inside the jump was an accident and no claim of it. The other user of `startJumping` chooses its times later.
+One weakness is older than the change: nothing demands that a write falls inside the jump, so a node that took over 8 s to be ready would test less.
 
 ## A second reading of the tests that those changes touched
 
