@@ -63,3 +63,5 @@ Of 350, six were no longer caught, and the search for five had not ended after e
 | "key leases age while their renewals are stuck" | caught by one telling in about eleven | a story in which the voters' disks hang |
 | "a bidder leads an epoch in which it has followed another" | first caught by the 14th telling | the story is told 60 times |
 | "a fetch is answered with half a window" | its new story had too large a window | a smaller one |
+
+**A second reader** ([976](976-trying-the-cuts.md)) found that a winner does not need those two reads of the head, and restored the limit of 46 s in a test of its own. Seed 3 is now an open bug.

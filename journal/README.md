@@ -384,6 +384,7 @@ Each is true of the commits that it names.
 - [961](961-a-spare-lease-id.md) A spare lease id
 - [945](945-dice-of-their-own.md) Each node, path, request and fault of the simulation has dice of its own
 - [946](946-giving-way-only-to-a-successor.md) A leader gives way only to a node that can take over
+- [976](976-trying-the-cuts.md) Trying the cuts, and a second reading of the simulation's changed tests
 - [940](940-old-states-keep-only-keys.md) Old states keep only keys, and a role's change is logged as that change
 - [941](941-expiry-keeps-up.md) Expiry keeps up with grants
 - [963](963-trying-times-leases-and-roles.md) Trying `--time`, key leases and roles, and a second reading of their tests
