@@ -45,13 +45,15 @@ These are from a machine whose load was 100 to 400 from other work, which inflat
 | lint | 300 to 500 | |
 | simulation | 7,100, of which 1,200 went to four mistakes whose seeds were stale | `TestSeeds` and the mistakes, 1,700 core-seconds each, on all cores |
 | tests | 2,800 to 3,250 | 110 |
-| race | 6,000 | 180 |
-| race-in-nodes | 4,600 | 280 |
+| race | 6,000 to 6,450 | 140 |
+| race-in-nodes | 4,600 with all subtests at once; 3,470 with two | 170 |
 | compat, in three ways | 1,270 | 300 |
 | kubernetes, in three ways | 670 | 220 to 410 |
 | promises, ops, release, stores | 250 | 60 |
 
 So processor time binds, and no one test does. About 24,000 core-seconds are 12.5 minutes of 32 cores with none idle.
+With all of this in place, the two stages with the race detector passed together in 637 s on 28 busy cores.
+`go test -short ./...` took 162 s on four busy cores, with much of the project to compile. Before the skips it needed 720 core-seconds.
 
 ## Tests that failed by chance
 
