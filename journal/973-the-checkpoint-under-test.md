@@ -45,3 +45,8 @@ The harness took that for a deletion by `recover`. It now excuses an anchor if a
 ## Second reading of the change to the checker
 
 It is as strict for data. It passes over a missing anchor only if another anchor is there, and `cairn adopt` is documented to replace that one object. Every other deletion still counts.
+
+## The fault suite
+
+One run of `test/faults` on four cores, with `-parallel 3`, was cut off by the 790 s that were left for it. By then 88 tests and subtests had passed and none had failed. The rest did not run.
+The stories of the checkpoint passed in a run of their own, as did its searches in the simulation.
