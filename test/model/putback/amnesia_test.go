@@ -1,4 +1,4 @@
-// Package putback checks every state of two small models of what is put back: a leader with its memory, and a head with the records.
+// Package putback checks every state of small models of what is put back: a leader with its memory, and a head with the records.
 package putback
 
 import (
