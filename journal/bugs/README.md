@@ -530,3 +530,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [tallow-4](bug-tallow-4-a-repeat-just-after-a-compaction.md) A repeat just after a compaction is told only its revision
 - [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign`
 - [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met
+- [seeds-3](bug-seeds-3-spilled-uploads-pile-up.md) Uploads of the backlog piled up in memory

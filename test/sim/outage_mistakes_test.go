@@ -39,6 +39,8 @@ var outageMistakes = []mistake{
 	{name: "a short stall ends the rehearsal of a node's vote", story: "TestANodeWithShortStallsGetsItsVote", edits: []edit{
 		{"replication/protocol/voters.go", " || l.wanted.Contains(p.member)", ""}}},
 	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 22, edits: []edit{noRehearsal}},
+	{name: "spilled chunks that failed are all sent again at once", search: "TestSuccessionSeeds", seed: 486, edits: []edit{
+		{"replication/protocol/upload.go", "return l.hasRoomForSpilled(u.size)", "return l.hasRoom(u.size)"}}},
 	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
 		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
 	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{

@@ -106,8 +106,7 @@ func (l *leader) cutSpilled(urgent bool) bool {
 		if !ok {
 			return true
 		}
-		// The window alone would allow more than a backlog of them in memory.
-		if len(l.uploads) >= uploadsMax || !l.hasRoom(c.uploadSize()) || l.uploading() >= l.BacklogBytes {
+		if len(l.uploads) >= uploadsMax || !l.hasRoomForSpilled(c.uploadSize()) {
 			return false
 		}
 		if !urgent && l.now < l.backlog.drainAt {

@@ -71,6 +71,18 @@ func (l *leader) hasRoom(size int64) bool {
 	return uploading == 0 || uploading+size <= l.window
 }
 
+// hasRoomForSpilled is hasRoom for a chunk that is read from the disk. The window alone would allow more than a backlog of those in memory.
+func (l *leader) hasRoomForSpilled(size int64) bool {
+	return l.hasRoom(size) && l.uploading() < l.BacklogBytes
+}
+
+func (l *leader) mayResend(u *upload) bool {
+	if u.spilled != nil {
+		return l.hasRoomForSpilled(u.size)
+	}
+	return l.hasRoom(u.size)
+}
+
 // resend sends failed chunks again, oldest first, and reports whether all that
 // are cut are now up or on their way.
 func (l *leader) resend() bool {
@@ -80,7 +92,7 @@ func (l *leader) resend() bool {
 		case u.chunk != nil:
 			continue
 		case u.inFlight == 0:
-			if l.now < u.retryAt || !oldest && !l.hasRoom(u.size) {
+			if l.now < u.retryAt || !oldest && !l.mayResend(u) {
 				return false
 			}
 			l.send(u)
