@@ -393,6 +393,7 @@ Each is true of the commits that it names.
 - [970](970-trying-the-stores.md) Trying the repeats, the lookups and the chunks' folders
 - [985](985-the-manual-for-a-newcomer.md) The manual, for an engineer who is new to Cairn
 - [986](986-a-clones-leader-as-a-peer.md) A clone's leader as a peer
+- [987](987-three-more-models.md) Three more models
 
 ## Bugs
 
