@@ -191,5 +191,9 @@ func (r *shiftResult) print() {
 }
 
 func (r *shiftResult) printHeadline() {
-	fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f\n", r.Whole.LastWatcher.P99, r.Whole.Rate)
+	fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f p50_ms=%.2f", r.Whole.LastWatcher.P99, r.Whole.Rate, r.Whole.LastWatcher.P50)
+	if u := r.Usage; u.ZoneBytesPerSecond > 0 {
+		fmt.Printf(" cores=%.2f zone_bytes=%.0f", u.Cores, u.ZoneBytesPerSecond/r.Whole.Rate)
+	}
+	fmt.Println()
 }
