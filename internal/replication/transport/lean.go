@@ -42,7 +42,24 @@ const (
 	// of that. The others go as usual, so a stream that needs the speed has it.
 	leanShare = 2
 	leanBurst = 40 * time.Millisecond
+	// A stream that carries over floodRate bytes a second would use all that share, and its writes would queue for zstd.
+	// So none of its batches is lean, once it is floodBytes ahead of that rate. See journal/981-zstd-on-a-busy-stream.md.
+	floodRate  = 32 << 20
+	floodBytes = 4 << 20
 )
+
+// A floodGauge is a leaky bucket, which tells a lasting flood from a burst.
+type floodGauge struct {
+	level float64 // in bytes, at most twice floodBytes so that it soon falls
+	at    time.Time
+}
+
+// add counts a batch, and reports whether the stream was flooded before it.
+func (g *floodGauge) add(now time.Time, bytes int) (flooded bool) {
+	before := max(0, g.level-floodRate*now.Sub(g.at).Seconds())
+	g.level, g.at = min(before+float64(bytes), 2*floodBytes), now
+	return before > floodBytes
+}
 
 // A leanWriter encodes one stream's lean batches.
 type leanWriter struct {
@@ -50,6 +67,7 @@ type leanWriter struct {
 	find   Finder // or nil
 	told   uint64 // the least quotable number, as the peer last heard it
 	pace   pace
+	flood  floodGauge
 
 	zstd   *zstd.Encoder // writes to record; nil until it is needed
 	plain  []byte
@@ -74,7 +92,7 @@ func (w *leanWriter) encode(b *Batch) []byte {
 		w.plain, w.record = nil, bytes.Buffer{}
 	}
 	now := time.Now()
-	if heartbeat && w.ledger.leastQuotable(now) == w.told || !heartbeat && !w.pace.allows(now, leanBurst) {
+	if heartbeat && w.ledger.leastQuotable(now) == w.told || !heartbeat && !w.hasTime(now, b) {
 		return nil
 	}
 	defer w.pace.spend(now, leanShare)
@@ -98,6 +116,11 @@ func (w *leanWriter) encode(b *Batch) []byte {
 	w.told = w.ledger.leastQuotable(now)
 	w.plain = binary.AppendUvarint(w.plain, w.told)
 	return w.compress()
+}
+
+// hasTime counts b, and reports whether the stream can afford to make it lean.
+func (w *leanWriter) hasTime(now time.Time, b *Batch) bool {
+	return !w.flood.add(now, b.cost) && w.pace.allows(now, leanBurst)
 }
 
 // appendQuotes appends frame through the last part that the peer has, and returns the rest.

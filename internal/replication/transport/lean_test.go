@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -70,7 +71,7 @@ func (e *leanEnd) send(frame []byte, quotable bool) int {
 	} else if frame != nil {
 		b.Add(frame)
 	}
-	e.writer.pace = pace{}
+	e.writer.pace, e.writer.flood = pace{}, floodGauge{}
 	record := e.writer.encode(b)
 	if record != nil {
 		e.inFlight = append(e.inFlight, leanRecord{bytes.Clone(record), frame})
@@ -163,6 +164,32 @@ func TestAStreamThatIsShortOfTimeSendsAsUsual(t *testing.T) {
 	if w.pace.spend(time.Now().Add(-time.Hour), leanShare); w.encode(b) != nil {
 		t.Error("a batch was lean beyond the stream's share")
 	}
+}
+
+func TestOnlyALastingFloodKeepsAStreamFromBeingLean(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newLeanEnd(0).writer
+		// leanOf sends so many bytes a second for half a second, and returns how many of the 500 batches were lean.
+		leanOf := func(rate int) (lean int) {
+			b := batchOf(make([]byte, rate/1000))
+			b.Lean = true
+			for range 500 {
+				if time.Sleep(time.Millisecond); w.encode(b) != nil {
+					lean++
+				}
+			}
+			return lean
+		}
+		if lean := leanOf(floodRate * 9 / 10); lean != 500 {
+			t.Errorf("just below the rate of a flood, %d batches were lean", lean)
+		}
+		if lean := leanOf(4 * floodRate); lean < 10 || lean > 50 {
+			t.Errorf("in a flood, %d batches were lean; want only its first", lean)
+		}
+		if lean := leanOf(floodRate / 4); lean < 300 {
+			t.Errorf("after the flood, only %d batches were lean", lean)
+		}
+	})
 }
 
 func TestAValueDoesNotGoBackOverTheWire(t *testing.T) {
