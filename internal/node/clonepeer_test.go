@@ -61,23 +61,64 @@ func TestANodeOfACloneIsNotLetInByItsRecord(t *testing.T) {
 			m.archive, m.peers.Cluster = archive.New(store.Bucket, home.Archive.Options()), known.Cluster
 			m.head.Store(&known)
 			archivetest.Must(0, m.archive.PutNode(t.Context(), head.Node{Member: head.Member{Name: "peer"}, Seen: seen.Mark()}))
-			answer := make(chan error, 1)
-			go func() {
+			err := whileStepping(m, func() error {
 				_, err := m.readPeersRecord(t.Context(), "peer")
-				answer <- err
-			}()
-			for len(answer) == 0 { // the member does not run, so that it learns nothing by itself
-				m.inboxMu.Lock()
-				inputs := m.inbox
-				m.inbox = nil
-				m.inboxMu.Unlock()
-				for _, input := range inputs {
-					input()
-				}
-			}
-			if err := <-answer; (err == nil) != c.letIn {
+				return err
+			})
+			if (err == nil) != c.letIn {
 				t.Errorf("it is to be let in: %t, but got %v", c.letIn, err)
 			}
 		})
 	}
+}
+
+func TestANodeWithNoBacklogTakesOnlyAHeadThatGoesOnFromItsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		cloned  bool
+		further int // chunks
+	}{
+		"a clone that lacks its writes":    {true, 6},
+		"a successor that has only bid":    {false, 0},
+		"a successor that has got further": {false, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			home := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
+			home.Run(2, 10)
+			clone, next := home.CopyBucket(), home
+			home.Put("confirmed", 10)
+			home.Flush()
+			known := home.Head()
+			if c.cloned {
+				next = clone
+			}
+			next.TakeOver()
+			next.Run(c.further, 10)
+			h := next.Head()
+			archivetest.Must(0, known.Mark().Check(&h)) // no number tells them apart
+
+			m := joinAlone(t)
+			defer m.log.Close()
+			m.archive = archive.New(next.Bucket, home.Archive.Options())
+			m.head.Store(&known)
+			if err := whileStepping(m, func() error { return m.refuseStranger(t.Context(), &h) }); (err != nil) != c.cloned || head.IsLoss(err) != c.cloned {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// whileStepping handles what ask sends to a member that does not run, and so learns nothing by itself.
+func whileStepping(m *member, ask func() error) error {
+	answer := make(chan error, 1)
+	go func() { answer <- ask() }()
+	for len(answer) == 0 {
+		m.inboxMu.Lock()
+		inputs := m.inbox
+		m.inbox = nil
+		m.inboxMu.Unlock()
+		for _, input := range inputs {
+			input()
+		}
+	}
+	return <-answer
 }

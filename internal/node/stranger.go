@@ -143,8 +143,10 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
 		committed = spilled
 	}
-	if committed.Index <= known.Tip.Index {
-		return nil
+	if committed.Index <= known.Tip.Index { // it has no backlog, but a clone may lack what has been flushed since
+		if committed = known.Tip; committed.Index == 0 || committed == h.Tip {
+			return nil
+		}
 	}
 	kinship, err := m.findIn(ctx, h, committed)
 	if kinship == archive.OffHistory || h.Tip.Index < committed.Index && h.Tip.Epoch > committed.Epoch {

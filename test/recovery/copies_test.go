@@ -93,7 +93,16 @@ func TestARunningNodeDoesNotFollowTheLeaderOfAClone(t *testing.T) {
 	s.requireAllKept()
 }
 
+func TestNodesWhoseBucketHasAllTheirWritesRefuseACloneThatLacksSome(t *testing.T) {
+	s := visitACopy(t, clonedBeforeAFlush, "leads to a clone")
+	s.killAll()
+	s.startAll()
+	s.must(s.AwaitReady(s.ctx))
+	s.requireAllKept()
+}
+
 const (
+	clonedBeforeAFlush    = "cloned, before writes that have all reached the bucket"
 	clonedWithASlowHead   = "cloned, with a slow head"
 	adoptedInAnOutage     = "recovered by the same URL in an outage"
 	adoptedInAQuietOutage = adoptedInAnOutage + " with no writes"
@@ -137,11 +146,18 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 		open()
 	}
 	s.startAll()
+	if kind == clonedBeforeAFlush {
+		s.must(s.AwaitReady(s.ctx))
+		revision := s.put(s.Nodes()[0], "flushed", "")
+		s.confirmed["flushed"] = revision
+		_, err := s.AwaitHead(s.ctx, "the write to reach the bucket", func(h head.Head) bool { return int64(h.Tip.Revision) >= revision })
+		s.must(err)
+	}
 	reconnect := s.cutFromBucket()
 	if inAnOutage {
 		open()
 	}
-	if kind != adoptedInAQuietOutage {
+	if kind != adoptedInAQuietOutage && kind != clonedBeforeAFlush {
 		for _, key := range s.putUntilSpilled(s.Nodes()[0], "spilled") {
 			s.confirmed[key+"/again"] = s.put(s.Nodes()[0], key+"/again", "")
 		}
