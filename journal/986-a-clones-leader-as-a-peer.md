@@ -28,7 +28,7 @@ Every story of `visitACopy` now also fails if a node follows the copy's leader. 
 
 ## Left
 
-These come from reading the code, and were not run.
+These come from reading the code, and were not run. [988](988-a-clone-and-no-backlog.md) has since tried the first and closed the second.
 
 - A clone's node is still let in while the clone is behind, which looks like a head that was put back, or while its record tells of this node's own leader. It stays a peer if the clone gets further later.
 - The screen compares histories only for a node that has committed beyond its own head's tip. One whose bucket has all its writes can take the head of a clone that has got further.

@@ -395,6 +395,7 @@ Each is true of the commits that it names.
 - [985](985-the-manual-for-a-newcomer.md) The manual, for an engineer who is new to Cairn
 - [986](986-a-clones-leader-as-a-peer.md) A clone's leader as a peer
 - [987](987-three-more-models.md) Three more models
+- [988](988-a-clone-and-no-backlog.md) A clone, and a node with no backlog
 
 ## Bugs
 
