@@ -48,4 +48,4 @@ Two cases are exempt, because the rules do not cover them:
 2. The leader loses its disk. Their head is put back, and the records that tell of a later one are gone.
 3. All three start, open the next epoch and flush, though a later index is in the bucket.
 
-[The patch](987-a-gap-at-the-start.patch) has two stories, and makes `CheckedHead` look among the indexes that it has listed already. Both stories fail without that and pass with it.
+The fix has two stories, in test/sim/gapstart_test.go, and makes `CheckedHead` look among the indexes that it has listed already. Both stories fail without that and pass with it.

@@ -68,6 +68,13 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	if err := a.checkIndexesEnd(ctx, e.indexes, v.Tip); err != nil {
 		return v, err
 	}
+	if v.Counter > 1 { // as above
+		if last, err := a.findIndexBeyond(ctx, e.indexes, &v.Head); err != nil {
+			return v, err
+		} else if last.Index != 0 {
+			return v, fmt.Errorf("%w: it reaches revision %d, but an index shows that a later head reached revision %d", head.RolledBack, v.Tip.Revision, last.Revision)
+		}
+	}
 	for _, k := range marks {
 		if err := checkDisk(k, &v.Head); err != nil {
 			return v, err
