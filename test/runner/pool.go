@@ -74,7 +74,7 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 	}
 	return []*pool{
 		{"idle", 2 * float64(len(all)), mebibytes / 4, idle, nil},
-		{"shared", load * float64(len(shared)), mebibytes / 2, isolated(shared), shared},
+		{"shared", load * float64(len(shared)), mebibytes * 3 / 4, isolated(shared), shared},
 		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
 		{"online", 1, mebibytes / 8, []string{"taskset", "--cpu-list", strings.Join(shared, ",")}, nil},
 	}, nil
