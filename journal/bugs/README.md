@@ -531,3 +531,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [visits-2](bug-visits-2-a-delayed-campaign-with-an-id.md) A delayed `Campaign` with an id undoes a later one's `Proclaim` or `Resign`
 - [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met
 - [seeds-3](bug-seeds-3-spilled-uploads-pile-up.md) Uploads of the backlog piled up in memory
+- [seeds-4, seeds-5](bug-seeds-4-two-stalls-in-60000-seeds.md) Two stalls in 60,200 fresh seeds (open)

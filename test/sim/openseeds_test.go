@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// A change elsewhere can make these seeds miss their bugs, so they run only with -known.
+
+func TestWritesGoOnThoughTheNamedSuccessorIsStillRestoring(t *testing.T) {
+	known.SlowBug(t, "seeds-4", "no write was confirmed for 5s")
+	if _, err := runSeed(990026337, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestANodeThatReadsTwoChunksAtATimeIsBackWithinHalfAMinute(t *testing.T) {
+	known.SlowBug(t, "seeds-5", "waiting until d is back")
+	if _, err := runOutageSeed(990000941, nil); err != nil {
+		t.Fatal(err)
+	}
+}
