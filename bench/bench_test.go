@@ -129,3 +129,18 @@ func TestTheBenchmarkOfAnEmptyNodeTimesItsVoteAndItsValues(t *testing.T) {
 		t.Errorf("the round is %+v", round)
 	}
 }
+
+func TestTheTargetBenchmarkCutsItsFirstValuesAndTimesAKill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "target.json")
+	execute(t, "target", "--scale=0.002", "--rate=50", "--stored-gb=0.002", "--values=kubernetes", "--duration=2s", "--list-after=1s",
+		"--compact-every=500ms", "--warm-up=0s", "--dir", dir, "--json", results)
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	if s := r.Shifts[0]; s.ListSeconds == 0 || s.StoredBytes > 2e6 || s.Kill.LastWatcher.Count == 0 {
+		t.Errorf("the shift is %+v", s)
+	}
+}

@@ -54,6 +54,9 @@ type shiftResult struct {
 	Episodes    []episode    `json:"episodes,omitempty"`
 	ListSeconds float64      `json:"list_seconds,omitempty"`
 	Usage       system.Usage `json:"usage"`
+	// Only the target has these.
+	StoredBytes int64    `json:"stored_bytes,omitempty"`
+	Kill        *stretch `json:"kill,omitempty"`
 
 	record *load.Record
 }
@@ -194,6 +197,9 @@ func (r *shiftResult) printHeadline() {
 	fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f p50_ms=%.2f", r.Whole.LastWatcher.P99, r.Whole.Rate, r.Whole.LastWatcher.P50)
 	if u := r.Usage; u.ZoneBytesPerSecond > 0 {
 		fmt.Printf(" cores=%.2f zone_bytes=%.0f", u.Cores, u.ZoneBytesPerSecond/r.Whole.Rate)
+	}
+	if r.Kill != nil {
+		fmt.Printf(" kill_p99_ms=%.0f stored_gb=%.1f", r.Kill.LastWatcher.P99, float64(r.StoredBytes)/1e9)
 	}
 	fmt.Println()
 }

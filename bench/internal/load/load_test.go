@@ -40,6 +40,10 @@ func serve(t *testing.T, options ...grpc.ServerOption) string {
 // play makes a short run with every check, and returns the generator's verdict.
 // It waits for missing events as long as patience.
 func play(t *testing.T, endpoint string, patience time.Duration) error {
+	return playFleet(t, fleet, endpoint, patience)
+}
+
+func playFleet(t *testing.T, fleet *workload.Fleet, endpoint string, patience time.Duration) error {
 	g, err := New(t.Context(), Config{Endpoints: []string{endpoint}, Fleet: fleet, AttemptTimeout: time.Minute, Patience: patience})
 	if err != nil {
 		t.Fatal(err)
@@ -158,7 +162,7 @@ func TestAnIgnoredCompareIsNamedThoughAWatcherSeesItFirst(t *testing.T) {
 	var base *write
 	var versions []wire.KeyValue
 	for _, revision := range []int64{10, 20, 30} {
-		w := l.add(1, 0, 0)
+		w := l.add(workload.Update, 1, 0, 0)
 		if w.revision.Store(revision); base == nil {
 			base = w
 		} else {
@@ -177,7 +181,7 @@ func TestAReadIsRightOnlyWhileItsValueWasCurrent(t *testing.T) {
 	l := newLedger(fleet)
 	var versions []wire.KeyValue
 	for _, revision := range []int64{10, 20} {
-		w := l.add(1, 0, 0)
+		w := l.add(workload.Update, 1, 0, 0)
 		if err := l.committed(w, revision); err != nil {
 			t.Fatal(err)
 		}

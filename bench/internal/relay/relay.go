@@ -95,16 +95,21 @@ func (r *relay) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse,
 	}
 	r.revision++
 	for _, op := range request.Success {
+		if deletion := op.GetRequestDeleteRange(); deletion != nil {
+			previous, _ := r.keys.Delete(string(deletion.Key))
+			told = r.announce(mvccpb.DELETE, &mvccpb.KeyValue{Key: deletion.Key, ModRevision: r.revision}, previous, told)
+			continue
+		}
 		kv := &mvccpb.KeyValue{Key: op.GetRequestPut().GetKey(), Value: op.GetRequestPut().GetValue(), ModRevision: r.revision}
 		previous, _ := r.keys.Set(string(kv.Key), kv)
-		told = r.announce(kv, previous, told)
+		told = r.announce(mvccpb.PUT, kv, previous, told)
 	}
 	return &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: r.revision}, Succeeded: true}, nil
 }
 
 // announce queues a change for its watchers, and appends their streams to told.
-func (r *relay) announce(kv, previous *mvccpb.KeyValue, told []*stream) []*stream {
-	plain, withPrevious := &change{kv: kv}, &change{kv: kv, previous: previous}
+func (r *relay) announce(kind mvccpb.Event_EventType, kv, previous *mvccpb.KeyValue, told []*stream) []*stream {
+	plain, withPrevious := &change{kind: kind, kv: kv}, &change{kind: kind, kv: kv, previous: previous}
 	for i, c := range kv.Key {
 		if c != '/' && i < len(kv.Key)-1 {
 			continue
@@ -123,6 +128,7 @@ func (r *relay) announce(kv, previous *mvccpb.KeyValue, told []*stream) []*strea
 
 // A change is encoded once, by the first stream to send it.
 type change struct {
+	kind         mvccpb.Event_EventType
 	kv, previous *mvccpb.KeyValue
 	once         sync.Once
 	encoded      []byte
@@ -139,7 +145,9 @@ func (d delivery) encoded() wire.Encoded {
 	if c == nil {
 		return wire.Encoded{d.start}
 	}
-	c.once.Do(func() { c.encoded = encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: c.kv, PrevKv: c.previous}}}) })
+	c.once.Do(func() {
+		c.encoded = encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Type: c.kind, Kv: c.kv, PrevKv: c.previous}}})
+	})
 	return wire.Encoded{d.start, c.encoded}
 }
 

@@ -165,15 +165,22 @@ func diskBytes(dir string) (sum float64) {
 // diskReserveBytes is left for everyone else.
 const diskReserveBytes = 5e9
 
-// CheckDisk refuses a run that is expected to write more under dir than fits.
-func CheckDisk(dir string, expectedBytes float64) error {
+// DiskRoom returns how many bytes a run may write under dir.
+func DiskRoom(dir string) (float64, error) {
 	var stat syscall.Statfs_t
 	if err := syscall.Statfs(dir, &stat); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
+		return 0, fmt.Errorf("%s: %w", dir, err)
 	}
-	if free := float64(stat.Bavail) * float64(stat.Bsize); expectedBytes > free-min(diskReserveBytes, free/2) {
-		return fmt.Errorf("this run needs about %.1f GB, and %s has %.1f GB free: make it smaller, or choose another --dir",
-			expectedBytes/1e9, dir, free/1e9)
+	free := float64(stat.Bavail) * float64(stat.Bsize)
+	return free - min(diskReserveBytes, free/2), nil
+}
+
+// CheckDisk refuses a run that is expected to write more under dir than fits.
+func CheckDisk(dir string, expectedBytes float64) error {
+	room, err := DiskRoom(dir)
+	if err == nil && expectedBytes > room {
+		return fmt.Errorf("this run needs about %.1f GB, and %s has room for %.1f GB: make it smaller, or choose another --dir",
+			expectedBytes/1e9, dir, room/1e9)
 	}
-	return nil
+	return err
 }

@@ -9,11 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A Swap is a transaction that puts a value if its key is at a revision, and otherwise reads the key.
+// A Swap is a transaction that puts a value, or deletes its key, if the key is at a revision, and otherwise reads the key.
 // A Client takes one as both request and response, and then makes no garbage of a swap that succeeds.
 type Swap struct {
 	Key, Value []byte
 	Base       int64
+	Delete     bool
 	SwapAnswer
 }
 
@@ -26,7 +27,11 @@ type SwapAnswer struct {
 
 // Request returns s as other clients take it.
 func (s *Swap) Request() *pb.TxnRequest {
-	return &pb.TxnRequest{Compare: []*pb.Compare{IsAt(s.Key, s.Base)}, Success: []*pb.RequestOp{Put(s.Key, s.Value)}, Failure: []*pb.RequestOp{Get(s.Key, nil)}}
+	change := Put(s.Key, s.Value)
+	if s.Delete {
+		change.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: s.Key}}
+	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{IsAt(s.Key, s.Base)}, Success: []*pb.RequestOp{change}, Failure: []*pb.RequestOp{Get(s.Key, nil)}}
 }
 
 // Fill sets the answer from a response that is decoded already.
@@ -38,7 +43,8 @@ func (s *Swap) Fill(r *pb.TxnResponse) {
 const (
 	txnCompare, txnSuccess, txnFailure            = 1, 2, 3
 	compareTarget, compareKey, compareModRevision = 2, 3, 6
-	opRange, opPut, requestKey, requestValue      = 1, 2, 1, 2
+	opRange, opPut, opDelete                      = 1, 2, 3
+	requestKey, requestValue                      = 1, 2
 	txnHeader, txnSucceeded                       = 1, 2
 	headerRevision, headerTerm                    = 3, 4
 )
@@ -59,10 +65,16 @@ func (s *Swap) append(b []byte) []byte {
 	b = append(begin(compareKey, len(s.Key)), s.Key...)
 	b = integer(compareModRevision, s.Base)
 
-	b = begin(txnSuccess, size(keyBytes+valueBytes))
-	b = begin(opPut, keyBytes+valueBytes)
-	b = append(begin(requestKey, len(s.Key)), s.Key...)
-	b = append(begin(requestValue, len(s.Value)), s.Value...)
+	if s.Delete {
+		b = begin(txnSuccess, size(keyBytes))
+		b = begin(opDelete, keyBytes)
+		b = append(begin(requestKey, len(s.Key)), s.Key...)
+	} else {
+		b = begin(txnSuccess, size(keyBytes+valueBytes))
+		b = begin(opPut, keyBytes+valueBytes)
+		b = append(begin(requestKey, len(s.Key)), s.Key...)
+		b = append(begin(requestValue, len(s.Value)), s.Value...)
+	}
 
 	b = begin(txnFailure, size(keyBytes))
 	b = begin(opRange, keyBytes)

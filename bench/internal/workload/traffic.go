@@ -11,7 +11,18 @@ import (
 type Op struct {
 	Key     Key
 	Writers int
+	Kind    Kind
 }
+
+// A Kind says what a write does.
+type Kind uint8
+
+// A job is a key that comes and goes. It lies beside a task, and has a value like that task's.
+const (
+	Update Kind = iota
+	Create      // a job beside the key
+	Delete      // the oldest job
+)
 
 // Arrivals of each kind, for every hundred writes.
 const (
@@ -19,6 +30,7 @@ const (
 	updates    = 56
 	races      = 2 // of two writers
 	reads      = 10
+	jobs       = 5 // created, and as many deleted, in place of heartbeats in a fleet that churns
 	arrivals   = heartbeats + updates + races + reads
 )
 
@@ -62,20 +74,24 @@ func (t *Traffic) Gap(rate float64) time.Duration {
 // Next returns the next arrival.
 func (t *Traffic) Next() Op {
 	if t.count++; t.count%t.settingsEvery == 0 {
-		return Op{t.fleet.Settings(), 1}
+		return Op{t.fleet.Settings(), 1, Update}
 	}
 	switch n := t.random.IntN(arrivals); {
 	case t.fleet.tasks == 0 && n%2 == 0:
-		return Op{t.fleet.heartbeat(t.zipf(t.fleet.machines, heartbeatsZipfOffset)), 1}
+		return Op{t.fleet.heartbeat(t.zipf(t.fleet.machines, heartbeatsZipfOffset)), 1, Update}
+	case t.fleet.churns && n < jobs:
+		return Op{t.task(), 1, Create}
+	case t.fleet.churns && n < 2*jobs:
+		return Op{t.task(), 1, Delete}
 	case n < heartbeats || t.fleet.tasks == 0:
 		t.beats++
-		return Op{t.fleet.heartbeat(scatter(t.beats, t.fleet.machines)), 1}
+		return Op{t.fleet.heartbeat(scatter(t.beats, t.fleet.machines)), 1, Update}
 	case n < heartbeats+updates:
-		return Op{t.task(), 1}
+		return Op{t.task(), 1, Update}
 	case n < heartbeats+updates+races:
-		return Op{t.task(), 2}
+		return Op{t.task(), 2, Update}
 	default:
-		return Op{t.task(), 0}
+		return Op{t.task(), 0, Update}
 	}
 }
 
@@ -89,9 +105,7 @@ func (t *Traffic) NextWrite() Key {
 }
 
 func (t *Traffic) task() Key {
-	each := t.fleet.tasks
-	task := t.zipf(t.fleet.machines*each, zipfOffset)
-	return t.fleet.heartbeat(task/each) + Key(1+task%each)
+	return t.fleet.task(t.zipf(t.fleet.machines*t.fleet.tasks, zipfOffset))
 }
 
 // zipf draws a number below n. The likeliest ones are scattered.
