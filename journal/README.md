@@ -391,7 +391,9 @@ Each is true of the commits that it names.
 - [925](925-a-backup-that-checks-itself.md) A backup that checks itself
 - [966](966-a-stop-that-waited-for-the-disk.md) A stop that waited for a slow disk
 - [970](970-trying-the-stores.md) Trying the repeats, the lookups and the chunks' folders
+- [980](980-what-the-fixes-since-v0.4.0-cost.md) What the fixes since v0.4.0 cost
 - [981](981-zstd-on-a-busy-stream.md) zstd on a busy stream
+- [982](982-one-command-for-the-target.md) One command for the target
 - [985](985-the-manual-for-a-newcomer.md) The manual, for an engineer who is new to Cairn
 - [986](986-a-clones-leader-as-a-peer.md) A clone's leader as a peer
 - [987](987-three-more-models.md) Three more models

@@ -147,7 +147,7 @@ func (a *Audience) Join() {
 func (a *Audience) follow(l *link, endpoint string) error {
 	call := wire.Call{Method: pb.Watch_Watch_FullMethodName, Metadata: map[string]string{rpctypes.MetadataRequireLeaderKey: rpctypes.MetadataHasLeader}}
 	for i, w := range l.watchers {
-		// A quiet watcher's last event may have been compacted. If it is owed one that this skips, the audit misses that.
+		// A quiet watcher's last event may have been compacted. If it is owed one that this skips, the run fails.
 		start := max(w.last.Load(), a.g.compacted.Load()) + 1
 		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: start}
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
