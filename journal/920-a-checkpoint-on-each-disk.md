@@ -105,3 +105,10 @@ If there is one, look first at `values.Cache.Sync`, which syncs two files for ea
 - `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed/adopted` failed in one of two runs. Running nodes refused the copy, and then stayed halted at home, by the mark of the copy's node. That is seconds after any start, and its cause was not found.
 
 The simulation's other searches still restore from the bucket at each start, which keeps that path covered. `TestSeedsWithCheckpoints` runs six of them with checkpoints.
+
+## Two bugs that a whole run of CI found
+
+- **An idle node kept its last flushes in memory.** The keeper learned of a flush only from the next write's `Trim`. `TestWhatIsCountedAddsUpToTheLiveHeap` failed with 83 MiB that nobody counted.
+  The keeper now settles a committed state that the head has reached. In 42 samples the heap was 134 to 182 MiB, and with the fix 111 to 118 in 24.
+- **A preload could pick a base that was half deleted,** and the restore then went to the bucket. That first fix changed the draws of `TestARestartAtAnyMomentNeedsNoObject`, which then failed.
+  It failed without the fix too, for 5 of 12 other draws. A preload now counts only if it has loaded the newest base. The first try, which kept a preload's error, left 5 of 24 failing, and the second waited twice for a hung disk. The test keeps its draws, and has five more.

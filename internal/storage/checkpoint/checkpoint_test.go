@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math"
 	"path/filepath"
@@ -23,7 +24,19 @@ func TestARestartAtAnyMomentNeedsNoObject(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
 	}
-	r := newRig(t, nil)
+	for skipped := range 6 { // each count gives other draws
+		t.Run(fmt.Sprint(skipped), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, nil)
+			for range skipped {
+				r.Random.Uint64()
+			}
+			restartAtManyMoments(t, r)
+		})
+	}
+}
+
+func restartAtManyMoments(t *testing.T, r *rig) {
 	r.settle(1)
 	bases := map[string]bool{}
 	for cut := range 300 {
@@ -46,6 +59,16 @@ func TestARestartAtAnyMomentNeedsNoObject(t *testing.T) {
 	}
 	if len(bases) < 10 || len(r.names(metaFile)) > 2 {
 		t.Errorf("it has written %d bases, and keeps %v", len(bases), r.names(metaFile))
+	}
+}
+
+func TestAnIdleNodeKeepsNoFlushedEntryInMemory(t *testing.T) {
+	r := newRig(t, nil)
+	r.settle(1)
+	r.now = r.now.Add(batchInterval)
+	r.step()
+	if kept := r.keeper.tail.items.Len(); kept > 0 {
+		t.Errorf("it keeps %d entries", kept)
 	}
 }
 

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -88,7 +89,7 @@ func (k *Keeper) candidate(ctx context.Context, m head.Manifest) *store.State {
 	began, tail, files := time.Now(), k.tail.settle(flushed), k.known()
 	var l loaded
 	if k.preload != nil {
-		if l, k.preload = k.preload.take(ctx), nil; l.state != nil && l.state.Position().Index > m.Tip.Index {
+		if l, k.preload = k.preload.take(ctx), nil; l.mustStartOver(m.Tip.Index, files) {
 			l = loaded{}
 		}
 	}
@@ -103,6 +104,16 @@ func (k *Keeper) candidate(ctx context.Context, m head.Manifest) *store.State {
 		k.options.Logger.Info("loaded the checkpoint from the local disk", "at", l.state.Position(), "keys", l.state.Keys(), "waited", time.Since(began).Round(time.Millisecond))
 	}
 	return l.state
+}
+
+// mustStartOver reports whether a preload is past the tip, or may have taken a base before the newest.
+// Such a base lacks some of its files if a crash has cut their deletion short. A disk that has failed is not tried again.
+func (l loaded) mustStartOver(tip entry.Index, files []file) bool {
+	if l.state == nil {
+		return errors.Is(l.err, codec.ErrCorrupt)
+	}
+	newest, _ := newestBase(files, tip)
+	return l.base != newest || l.state.Position().Index > tip
 }
 
 // joins reports whether the newest files have led to the log, so that their line can go on.

@@ -116,6 +116,7 @@ func (k *Keeper) step(now time.Time, n Node) error {
 	if n.SpareBytes() < 0 {
 		return errNoRoom
 	}
+	k.settleIfIdle(n)
 	bytesMin := k.options.BatchBytes
 	if !now.Before(k.batchAt) {
 		bytesMin = 0
@@ -134,6 +135,13 @@ func (k *Keeper) step(now time.Time, n Node) error {
 		k.draft = &draft{began: now, position: state.Position(), meta: state.AppendMeta(nil), keys: archive.AllKeys(state)}
 	}
 	return k.extendDraft(now, n)
+}
+
+// settleIfIdle lets go of the last flush's entries. The log is trimmed only as it is written, so they would stay in memory until the next write.
+func (k *Keeper) settleIfIdle(n Node) {
+	if state := n.State(); state != nil && state.Position().Index <= n.Flushed() {
+		k.tail.settle([]entry.Position{state.Position()})
+	}
 }
 
 // chooseLine goes on with the last process's line at first, and begins another after each gap.
