@@ -37,7 +37,7 @@ the six of test/promises/fault, and the API server's unmodified integration test
 
 ## What each stage takes
 
-These are from a machine whose load was 100 to 400 from other work, which inflates both columns. No quiet run has been made yet.
+These are from a machine whose load was 100 to 400 from other work, which inflates both columns.
 
 | stage | core-seconds | its longest test, s |
 |---|---|---|
@@ -63,7 +63,19 @@ With all of this in place, the two stages with the race detector passed together
 | Eight more stories with the detector in the nodes, in the first run | The costs were guessed, and the disk was shared. Stops timed out, and nodes were not ready in time. They were not traced one by one. | Recorded costs, the meter, and a disk for each. |
 | `TestABadEventIsCaught/dropped`, `TestAWriteWhoseReplyIsLostTakesEffectOnce` | The generator sends at a fixed rate to a few keys. Once starved, its waiting writes conflict, and it never catches up. With three cores the second takes 1 s. | Nothing but the packing. |
 | `TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo` | Under the detector it needs 165 core-seconds within its two minutes, and did not get them. | Nothing but the packing. |
-| `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed/cloned`, once | The product's. A follower lost its leader, and followed the clone's leader 60 ms before it halted. At home it then refused to start, since its disk held an epoch of which the bucket has no trace. | Open. |
+| `TestARunningNodeKeepsABacklogThatTheHeadOfACopyHasPassed/cloned`, once | The product's. A follower lost its leader, and followed the clone's leader 60 ms before it halted. At home it then refused to start, since its disk held an epoch of which the bucket has no trace. | Mended: see journal page 986. |
 
 Two stories skip themselves if the machine is too slow for their setting: `TestLeaderWithALongTimeoutUploadsNothingAfterAShorterPause` and
 `TestAHaltedNodeWithAConfirmedWriteDoesNotSendTheOperatorToASecondWinner`. Such a skip now fails the run. Neither skipped in these runs.
+
+## The first whole runs
+
+Other tests used a few of the 32 cores during both.
+
+| commit | seconds | of which builds | failures |
+|---|---|---|---|
+| f8350339 | 1,015 | 128 | [A seed](bugs/bug-seeds-3-spilled-uploads-pile-up.md), and four skips that `.ci/skips` did not expect. |
+| f2a7e11f | 955 | 96 | `TestWhatIsCountedAddsUpToTheLiveHeap`: the checkpoint's keeper held memory. |
+
+In the first, the shared pool averaged 18 cores of its 28, because memory was booked too dearly. The second had three quarters of the memory, and `-load 0.85`. Its peak was 61 GB.
+Both miss 900 s. The two stages with the race detector take 10,400 core-seconds of 22,400, and the simulation 5,500. The reserved cores are free after 375 s, and the shared pool does not use them.
