@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -76,10 +77,13 @@ func TestANodeWithNoBacklogTakesOnlyAHeadThatGoesOnFromItsOwn(t *testing.T) {
 	for name, c := range map[string]struct {
 		cloned  bool
 		further int // chunks
+		isPeer  bool
 	}{
-		"a clone that lacks its writes":    {true, 6},
-		"a successor that has only bid":    {false, 0},
-		"a successor that has got further": {false, 6},
+		"a clone that lacks its writes":    {true, 6, false},
+		"a clone whose leader was let in":  {true, 6, true},
+		"a successor that has only bid":    {false, 0, false},
+		"a successor that has got further": {false, 6, false},
+		"a peer that has got further":      {false, 6, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			home := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
@@ -100,10 +104,33 @@ func TestANodeWithNoBacklogTakesOnlyAHeadThatGoesOnFromItsOwn(t *testing.T) {
 			defer m.log.Close()
 			m.archive = archive.New(next.Bucket, home.Archive.Options())
 			m.head.Store(&known)
+			m.roster.up[h.Holder.Name], m.roster.others[h.Holder.Name] = c.isPeer, transport.Identity{Member: h.Holder}
 			if err := whileStepping(m, func() error { return m.refuseStranger(t.Context(), &h) }); (err != nil) != c.cloned || head.IsLoss(err) != c.cloned {
 				t.Errorf("got %v", err)
 			}
 		})
+	}
+}
+
+// The clone's tip has the backlog's epoch, and lies within it.
+func TestANodeTakesOnlyAHeadWhoseTipIsInItsBacklog(t *testing.T) {
+	for _, cloned := range []bool{true, false} {
+		home, _ := archivetest.NewSpillingLeader(t)
+		known, next := home.Head(), home.CopyBucket()
+		next.TakeOver()
+		h := next.Head()
+		if h.Tip = home.Archive.Spilled().Chunks[0].Last; cloned {
+			h.Tip.Checksum++
+		}
+		archivetest.Must(0, known.Mark().Check(&h))
+
+		m := joinAlone(t)
+		defer m.log.Close()
+		m.archive = home.Archive
+		m.head.Store(&known)
+		if err := whileStepping(m, func() error { return m.refuseStranger(t.Context(), &h) }); (err != nil) != cloned || head.IsLoss(err) != cloned {
+			t.Errorf("cloned: %t, but got %v", cloned, err)
+		}
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 
 // An endpoint may begin to lead to a copy of the bucket, which other nodes have taken further. Its head then passes
 // every check by numbers, and the replica would give up its log and backlog for it. So a running node
-// checks a head whose holder it has not met as a starting node does. A peer's messages bring a head and entries
-// that nothing checks in that way, so it takes no peer of another identity, or from a store whose head it would refuse.
+// checks such a head as a starting node does, unless a peer holds it and its tip is on the node's own history.
+// It also takes no peer of another identity, or from a store whose head it would refuse.
 
 // An adoption is the head.Loss of a bucket that has another identity than this node.
 // That may be the node's own prefix, put back. But it may as well be a copy beside a home that goes on, so the node never joins it unasked.
@@ -126,22 +126,25 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	if h.Recovered > known.Recovered { // it then starts over, and would take any identity
 		return m.checkIdentity(ctx)
 	}
-	var met bool
+	var proved, refuted bool
 	var committed entry.Position
 	if err := m.doAndWait(func() error {
-		met = h.Holder == m.Protocol.Self || m.roster.up[h.Holder.Name] && m.roster.others[h.Holder.Name].Member == h.Holder
+		connected := m.roster.up[h.Holder.Name] && m.roster.others[h.Holder.Name].Member == h.Holder
+		proved = h.Holder == m.Protocol.Self || connected && m.replica.Continues(h)
+		refuted = m.replica.CommittedOtherThan(h.Tip)
 		if state := m.replica.Committed(); state != nil {
 			committed = state.Position()
 		}
 		return nil
-	}); err != nil || met {
+	}); err != nil || proved {
 		return err
 	}
 	if err := m.checkIdentity(ctx); err != nil {
 		return err
 	}
-	if spilled := m.archive.Spilled().Tip; spilled.Index > committed.Index {
-		committed = spilled
+	spilled := m.archive.Spilled()
+	if spilled.Tip.Index > committed.Index {
+		committed = spilled.Tip
 	}
 	if committed.Index <= known.Tip.Index { // it has no backlog, but a clone may lack what has been flushed since
 		if committed = known.Tip; committed.Index == 0 || committed == h.Tip {
@@ -149,7 +152,13 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 		}
 	}
 	kinship, err := m.findIn(ctx, h, committed)
-	if kinship == archive.OffHistory || h.Tip.Index < committed.Index && h.Tip.Epoch > committed.Epoch {
+	if h.Tip.Index < committed.Index && err == nil { // then it is the head's tip that must be on this node's history
+		refuted = refuted || h.Tip.Epoch > committed.Epoch
+		if kinship, err = m.archive.Kinship(ctx, spilled, h.Tip); errors.Is(err, archive.ErrSpillTrimmed) {
+			err = nil // the replica has taken a later head
+		}
+	}
+	if refuted || kinship == archive.OffHistory {
 		return fmt.Errorf("%w, or --bucket leads to a clone of the store: its history lacks confirmed writes through revision %d", head.RolledBack, committed.Revision)
 	}
 	return err
