@@ -74,9 +74,11 @@ func TestASectionOfAnySizeReadsBack(t *testing.T) {
 		for len(raw) < size {
 			raw = fmt.Append(raw, len(raw)/100)
 		}
-		sections := must(splitSections(nil, "name", 0, appendSection(nil, nil, "name", raw[:size])))
-		if !bytes.Equal(must(sections[0].unpack(nil)), raw[:size]) {
-			t.Errorf("%d bytes came back changed", size)
+		object := appendPlainSection(nil, appendSection(nil, nil, "name", raw[:size]), "name", raw[:size])
+		for i, s := range must(splitSections(nil, "name", 0, object)) {
+			if !bytes.Equal(must(s.unpack(nil)), raw[:size]) {
+				t.Errorf("the %d bytes of section %d came back changed", size, i)
+			}
 		}
 	}
 }

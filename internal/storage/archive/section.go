@@ -62,6 +62,16 @@ func appendSection(keys *crypt.Ring, object []byte, name string, raw []byte) []b
 	return endSection(keys, appendCompressed(beginSection(keys, object), raw), name, len(object))
 }
 
+// appendPlainSection is appendSection for bytes that would not compress. Its s2 block is one literal.
+func appendPlainSection(keys *crypt.Ring, object []byte, name string, raw []byte) []byte {
+	const longLiteral = 63 << 2 // the tag of one whose length, less one, follows in four bytes
+	start := len(object)
+	if object = binary.AppendUvarint(beginSection(keys, object), uint64(len(raw))); len(raw) > 0 {
+		object = append(binary.LittleEndian.AppendUint32(append(object, longLiteral), uint32(len(raw)-1)), raw...)
+	}
+	return endSection(keys, object, name, start)
+}
+
 // appendCompressed appends raw as one s2 block.
 // Nothing can interrupt the encoder, and a collection that starts meanwhile stops
 // the world until it is done. So a long section is compressed in pieces.
