@@ -54,7 +54,7 @@ func (p *process) keepCheckpoint() {
 	}
 	var step func()
 	step = func() {
-		if n := p.node; p.w.now >= n.diskHangs && !p.checkpointHangs {
+		if n := p.node; p.w.now >= n.diskHangs && !p.checkpointHangs && !p.isLight() {
 			if n.diskFails {
 				n.failDiskAfter(n.luck.checkpoints.IntN(6))
 			}

@@ -112,7 +112,7 @@ var mistakes = []mistake{
 	{name: "a repeat that deletes nothing is not fenced", seed: 2992, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2532, edits: []edit{
-		{"replication/protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
+		{"replication/protocol/light.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
 	{name: "a woken leader uploads before it reads the head", seed: 840, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},

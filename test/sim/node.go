@@ -213,6 +213,9 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 	if p.writing != nil {
 		w.fail("%v has two writes of its log in flight", p.self)
 	}
+	if p.isLight() {
+		w.fail("%v is light, and writes its log", p.self)
+	}
 	p.writing = &write
 	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
 		if p.dead {

@@ -20,6 +20,7 @@ type plan struct {
 	nodeCount int
 	zones     [nodesMax]string // of each node
 	trusted   [nodesMax]bool   // the nodes with --trust-disks
+	roles     [nodesMax]kind
 	config    protocol.Config
 	policy    archive.Policy
 

@@ -22,7 +22,7 @@ func (n *node) zone() string { return n.w.zones[n.index] }
 // spreadSeats returns how many nodes with a zone could vote, with no quorum in any zone.
 func (p *plan) spreadSeats() (seats int) {
 	inZone := map[string]int{}
-	for _, zone := range p.zones[:p.nodeCount] {
+	for _, zone := range p.candidateZones() {
 		inZone[zone]++
 		if zone != "" && inZone[zone] < p.quorum() {
 			seats++
@@ -35,9 +35,9 @@ func (p *plan) spreadSeats() (seats int) {
 func (p *plan) seats() int {
 	seats := p.spreadSeats()
 	if seats < p.quorum() {
-		return p.nodeCount
+		return len(p.candidateZones())
 	}
-	for _, zone := range p.zones[:p.nodeCount] {
+	for _, zone := range p.candidateZones() {
 		if zone == "" {
 			seats++
 		}

@@ -21,6 +21,8 @@ type Config struct {
 	Succession      Succession
 	// TrustDisks says that this node's disk is never rolled back or copied, so that it may stand in for a voter that ran on it.
 	TrustDisks bool
+	// Light says that this process keeps no log. The Machine clears it if the cluster needs a voter. See light.go.
+	Light bool
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration

@@ -113,7 +113,7 @@ func (m *Machine) chaseHead() {
 }
 
 func (m *Machine) eligible() bool {
-	return !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
+	return !m.Light && !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
 }
 
 // mustFlush reports whether only a leader can give the bucket this node's last entries. Without voters no log is saved.
@@ -165,6 +165,11 @@ func (m *Machine) hasStatus(p *peer, lost bool) bool {
 
 func (m *Machine) anyHearsLeader(lost bool) bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.hasStatus(p, lost) })
+}
+
+// anyStands reports whether another node is willing to take over.
+func (m *Machine) anyStands() bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.hasStatus(p, true) && p.stance.Stands })
 }
 
 // agreed reports whether enough voters have lost the leader for sealing to work.
@@ -280,6 +285,8 @@ func (m *Machine) waitingFor() string {
 		return "the network: " + m.head.Holder.Name + " renews its lease, but it and this node do not hear each other. " +
 			"Check this node's --peer-advertise, and that no other process has its --name. " +
 			"Its log says if a peer has another release, or a certificate that is refused"
+	case m.Light && len(m.head.Voters) == 0 && !m.anyHearsLeader(false) && !m.anyStands():
+		return "a node without --light, since only such a one can lead: start or reconnect the full nodes"
 	case m.anyHearsLeader(false):
 		return "the network: other nodes still hear " + m.head.Holder.Name
 	case len(m.head.Voters) == 0:

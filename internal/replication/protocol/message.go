@@ -61,10 +61,12 @@ const (
 	Learner
 	// Dismissed is a node that asked to leave, and that nothing depends on.
 	Dismissed
+	// Recruited is a light node that is to turn full.
+	Recruited
 )
 
 func (s MemberState) String() string {
-	return [...]string{"joining", "voting", "spare", "dismissed"}[s]
+	return [...]string{"joining", "voting", "spare", "dismissed", "recruited"}[s]
 }
 
 // An Ack answers Appends. Only a node that has not sealed Epoch sends one.
@@ -88,6 +90,8 @@ type Ack struct {
 	DiskFull      bool // its disk takes no more of the backlog
 	Diskless      bool // it has no disk lease, so this vouches for no read
 	ReachesBucket bool // it can, though the leader is ailing
+	Light         bool // it keeps no log,
+	HasRoom       bool // but has the disk to be a full node
 
 	Settings head.Settings // that it asks for; zero in most
 	Zone     string

@@ -77,7 +77,7 @@ func (c *coder) position(p *entry.Position) {
 func (c *coder) memberState(s *protocol.MemberState) {
 	if !c.decoding {
 		c.out = append(c.out, byte(*s))
-	} else if *s = protocol.MemberState(c.in.Byte()); *s > protocol.Dismissed {
+	} else if *s = protocol.MemberState(c.in.Byte()); *s > protocol.Recruited {
 		c.in.Fail("unknown standing")
 	}
 }
