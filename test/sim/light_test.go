@@ -41,6 +41,7 @@ func (w *world) lightNodes() (lights []*node) {
 func TestOneLightNodeTakesTheSeatOfALostVoterInItsZone(t *testing.T) {
 	p := lightPlan(roomyLight, roomyLight, roomyLight, roomyLight)
 	copy(p.zones[:], []string{"x", "y", "z", "x", "y", "z", "z"})
+	p.requestGap = 5 * ms // so that a gap between writes is the cluster's
 	tell(t, p, func(w *world) {
 		w.makeLeader(w.nodes[0])
 		w.runFor(second)
