@@ -78,6 +78,7 @@ type Ledger struct {
 type Account struct {
 	ledger       *Ledger
 	address      string // is empty for a user
+	user         string
 	references   int
 	held         [resources]atomic.Int64
 	queues       queues
@@ -158,10 +159,15 @@ func (a *Account) Close() {
 func (l *Ledger) User(name string) *Account {
 	a, known := l.users.Load(name)
 	if !known {
-		a, _ = l.users.LoadOrStore(name, l.newAccount(""))
+		fresh := l.newAccount("")
+		fresh.user = name
+		a, _ = l.users.LoadOrStore(name, fresh)
 	}
 	return a.(*Account)
 }
+
+// User returns the name of a's user, or nothing if a is an address's.
+func (a *Account) User() string { return a.user }
 
 // Anonymous reports whether a belongs to an anonymous ledger.
 func (a *Account) Anonymous() bool { return a.ledger.anonymous }

@@ -37,7 +37,7 @@ var forwardedKeys = []string{
 }
 
 // fieldsUsual is the most of those that a call is likely to have.
-const fieldsUsual = 6
+const fieldsUsual = 7
 
 // A method is one call of the API, and the types of its messages.
 type method struct {
@@ -251,6 +251,7 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 			fields = append(fields, key, value)
 		}
 	}
+	fields = append(fields, frontend.ClientKey, p.frontend.Client(ctx).Address)
 	if frontend.IsStranger(ctx) {
 		fields = append(fields, frontend.StrangerKey, "true")
 	}
