@@ -72,7 +72,7 @@ func (m checkpointed) KeepValues(entries []*entry.Entry) {
 	for _, e := range entries {
 		for i := range e.Changes {
 			if kv := &e.Changes[i]; kv.Value.Large() {
-				m.values.Fill(kv.ValueID(), kv.Value.Bytes())
+				m.values.Fill(kv.ValueID(), kv.Value.Stored())
 			}
 		}
 	}

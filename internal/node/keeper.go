@@ -77,7 +77,7 @@ func (h *holder) Head() head.Head {
 func (h *holder) State() *store.State { return h.m.history.Current() }
 
 func (h *holder) Retain(state *store.State) (load archive.Loader, release func(keys int)) {
-	return h.m.history.LoadInto, h.m.history.Pin(state)
+	return h.m.history.LoadStored, h.m.history.Pin(state)
 }
 
 func (h *holder) Amend(ctx context.Context, a head.Amendment) error {

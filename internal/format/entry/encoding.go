@@ -17,7 +17,7 @@ import (
 //	length    4 bytes, of the summary
 //	parent    8 bytes, the checksum of the entry before
 //	uvarints  epoch, index, revision, wall, clock
-//	byte      1 if the revision is a jump, plus 2 if there is a salt, plus 4 if a timing
+//	byte      1 if the revision is a jump, plus 2 if there is a salt, plus 4 if a timing, plus 8: see values
 //	timing    three uvarints, or none: how far back Committed is, Took, and 1 more than the Skew in zigzag
 //	salt      8 random bytes, or none
 //	uvarint   number of changes, and for each:
@@ -25,10 +25,11 @@ import (
 //	            value     its length, and then its bytes or, if it is large, their xxhash64
 //	            uvarints  create revision, version, lease
 //	effects   behind their length
-//	values    the bytes of the large ones, in order
+//	values    the large ones, in order: with flag 8 each in its stored form, behind its length, and otherwise plain
 //
 // All but the last part is the entry's summary. It has all that a state keeps, and
-// carries the chain of checksums, so a restore need not read the values.
+// carries the chain of checksums, so a restore need not read the values. Every new entry
+// with a large value has flag 8, so that chain does not depend on what was packed, or how.
 
 const (
 	checksumBytes = 8
@@ -66,9 +67,9 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	size := prefixBytes + checksumBytes + uvarintBytes(header[:]...) + 1 + len(timing) + uvarintBytes(int64(len(body.Changes)), int64(len(body.Effects))) + len(body.Effects)
 	for i := range body.Changes {
 		kv := &body.Changes[i]
-		size += len(kv.Key) + kv.Value.Len() + uvarintBytes(int64(len(kv.Key)), int64(kv.Value.Len()), kv.CreateRevision, kv.Version, kv.Lease)
+		size += len(kv.Key) + len(kv.Value.Stored()) + uvarintBytes(int64(len(kv.Key)), int64(kv.Value.Len()), kv.CreateRevision, kv.Version, kv.Lease)
 		if kv.Value.Large() {
-			size += checksumBytes
+			size, flags = size+checksumBytes+uvarintBytes(int64(len(kv.Value.bytes))), flags|storesValues
 		}
 	}
 	if salt != nil {
@@ -78,7 +79,7 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
 	e, b := s.entry(size, len(body.Changes))
 	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
-	e.JumpTo, e.parent = body.JumpTo, after.Checksum
+	e.JumpTo, e.parent, e.storesValues = body.JumpTo, after.Checksum, flags&storesValues != 0
 	e.makeChanges(len(body.Changes), e.Changes)
 	b = binary.LittleEndian.AppendUint64(b[:prefixBytes], uint64(after.Checksum))
 	for _, v := range header {
@@ -92,7 +93,7 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 		kv, own := &body.Changes[i], &e.Changes[i]
 		b = codec.AppendBytes(b, kv.Key)
 		own.Key = tail(b, len(kv.Key))
-		v := ValueAt(i, kv.Value.Bytes())
+		v := kv.Value.at(i)
 		if b = v.append(b); !v.Large() {
 			v.bytes = tail(b, v.Len())
 		}
@@ -108,8 +109,8 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	binary.LittleEndian.PutUint64(b, uint64(e.Checksum))
 	for i := range body.Changes {
 		if v := body.Changes[i].Value; v.Large() {
-			b = append(b, v.Bytes()...)
-			e.Changes[i].Value.bytes = tail(b, v.Len())
+			b = codec.AppendBytes(b, v.bytes)
+			e.Changes[i].Value.bytes = tail(b, len(v.bytes))
 		}
 	}
 	e.encoded = b
@@ -180,12 +181,49 @@ func (e *Entry) DecodeSummary(b []byte) (*Entry, error) {
 	return e, nil
 }
 
+// Assemble is Decode for an entry's summary, and the stored forms of its large values in order. It copies them.
+func Assemble(summary []byte, stored [][]byte) (*Entry, error) {
+	e, err := new(entryWithChange).entry().DecodeSummary(summary)
+	if err != nil {
+		return nil, err
+	}
+	size := len(summary)
+	for _, value := range stored {
+		size += uvarintBytes(int64(len(value))) + len(value)
+	}
+	b := append(make([]byte, 0, size), summary...)
+	for i := range e.Changes {
+		switch kv := &e.Changes[i]; {
+		case !kv.Value.Large():
+		case len(stored) == 0:
+			return nil, fmt.Errorf("%w: %v is missing from its entry", codec.ErrCorrupt, kv.ValueID())
+		case e.storesValues:
+			b, stored = codec.AppendBytes(b, stored[0]), stored[1:]
+		default:
+			if b, err = kv.ValueID().AppendPlain(b, stored[0]); err != nil {
+				return nil, err
+			}
+			stored = stored[1:]
+		}
+	}
+	if len(stored) > 0 {
+		return nil, fmt.Errorf("%w: entry %v is given too many values", codec.ErrCorrupt, e.Position)
+	}
+	return e.Decode(b)
+}
+
 // attachValues loads the large values from b, which is all of e's encoding.
 func (e *Entry) attachValues(b []byte) error {
 	r := codec.NewReader(b[len(summaryOf(b)):])
 	for i := range e.Changes {
-		if v := &e.Changes[i].Value; v.Large() {
+		switch v := &e.Changes[i].Value; {
+		case !v.Large():
+		case !e.storesValues:
 			v.bytes = r.Take(v.Len())
+		default:
+			if v.bytes = r.Bytes(); len(v.bytes) == 0 || len(v.bytes) > v.Len() {
+				r.Fail("a value of impossible length")
+			}
 		}
 	}
 	e.encoded = b
@@ -208,7 +246,7 @@ func (e *Entry) parseSummary(b []byte) error {
 	e.Wall = int64(r.Uvarint())
 	e.Clock = int64(r.Uvarint())
 	flags := r.Byte()
-	if flags > jumps|salted|timed {
+	if e.storesValues = flags&storesValues != 0; flags > jumps|salted|timed|storesValues {
 		r.Fail("unknown flags")
 	}
 	if flags&timed != 0 {

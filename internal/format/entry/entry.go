@@ -80,6 +80,8 @@ type Entry struct {
 	Body
 	parent  Checksum
 	encoded []byte
+	// storesValues is flag 8 of the encoding.
+	storesValues bool
 }
 
 // Follows reports whether e is the entry right after p in p's log.
@@ -90,7 +92,19 @@ func (e *Entry) Follows(p Position) bool {
 // Bytes returns e's encoding, which must not be modified.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
-// Value returns the bytes of a large value, if it is one that e writes.
+// PlainBytes returns about how long e's encoding would be if none of its values were packed.
+// Limits count this, since a megabyte of zeros is small only until a watcher wants it.
+func (e *Entry) PlainBytes() int {
+	bytes := len(e.encoded)
+	for i := range e.Changes {
+		if v := &e.Changes[i].Value; v.Packed() {
+			bytes += v.Len() - len(v.bytes)
+		}
+	}
+	return bytes
+}
+
+// Value returns the stored form of a large value, if it is one that e writes.
 func (e *Entry) Value(id ValueID) ([]byte, bool) {
 	if int(id.Ordinal) >= len(e.Changes) {
 		return nil, false
@@ -153,7 +167,7 @@ func (r Record) replacedBytes() (small, large int64) {
 // is stored of the versions that it replaced. Every limit on records in memory counts
 // this size. It takes time in proportion to the number of changes.
 func (r Record) Size() int64 {
-	size := OverheadBytes + len(r.encoded) + len(r.Changes)*versionOverheadBytes
+	size := OverheadBytes + r.PlainBytes() + len(r.Changes)*versionOverheadBytes
 	for _, previous := range r.Previous {
 		if previous != nil {
 			size += versionOverheadBytes + len(previous.Key)

@@ -8,7 +8,7 @@ const (
 	saltBytes = 8
 
 	// These are the flags of an entry's encoding.
-	jumps, salted, timed = 1, 2, 4
+	jumps, salted, timed, storesValues = 1, 2, 4, 8
 )
 
 // Next is the function Next, for an entry with a salt from s.

@@ -11,7 +11,7 @@ import (
 
 func TestASummaryHasAllButTheLargeValues(t *testing.T) {
 	e := sample(Origin)
-	if left := len(e.Bytes()) - len(e.Summary()); left != 2*(SmallValueBytesMax+1) {
+	if left := len(e.Bytes()) - len(e.Summary()); left != 2*(2+SmallValueBytesMax+1) {
 		t.Errorf("the summary leaves out %d bytes", left)
 	}
 	got, err := new(Entry).DecodeSummary(bytes.Clone(e.Summary()))

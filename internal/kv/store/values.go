@@ -8,13 +8,25 @@ import (
 // response gets them from a Loader, which may wait. A decision must not wait, so it
 // gets them from its Operands, and is made again once those that it missed are loaded.
 
-// A Loader replaces each of kvs that needs loading with a copy that has its value.
+// A Loader replaces each of kvs that needs loading, or is packed, with a copy that has its plain value.
 // The others, and any that are nil, stay as they are.
 type Loader func(kvs []*entry.KeyValue) error
 
+// Unpack is the Loader for versions that are loaded.
+func Unpack(kvs []*entry.KeyValue) error {
+	for i, kv := range kvs {
+		plain, err := kv.Unpacked(nil)
+		if err != nil {
+			return err
+		}
+		kvs[i] = plain
+	}
+	return nil
+}
+
 // One returns kv, which may be nil, with its value.
 func (load Loader) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
-	if !kv.NeedsLoading() {
+	if kv == nil || kv.Value.Loaded() && !kv.Value.Packed() {
 		return kv, nil
 	}
 	kvs := []*entry.KeyValue{kv}

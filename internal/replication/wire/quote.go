@@ -57,7 +57,7 @@ func (f *ValueFinder) Find(frame []byte) (subject uint64, values [][]byte) {
 	for _, large := range [...]bool{false, true} {
 		for i := range e.Changes {
 			if v := e.Changes[i].Value; v.Large() == large && v.Len() > 0 {
-				f.values = append(f.values, v.Bytes())
+				f.values = append(f.values, v.Stored())
 			}
 		}
 	}

@@ -244,7 +244,7 @@ func LoaderWith(records []entry.Record, load store.Loader) store.Loader {
 	for _, r := range records {
 		for i := range r.Changes {
 			if kv := &r.Changes[i]; kv.Value.Large() {
-				written[kv.ValueID()] = kv.Value.Bytes()
+				written[kv.ValueID()] = kv.Value.Stored()
 			}
 		}
 	}

@@ -89,7 +89,7 @@ func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
 				table = codec.AppendBytes(table, kv.Key)
 			}
 			p.block = appendNumbers(codec.AppendBytes(p.block, kv.Key), kv.ModRevision)
-			p.block = codec.AppendBytes(p.block, kv.Value.Bytes())
+			p.block = codec.AppendBytes(p.block, kv.Value.Stored())
 		}
 		if start := len(p.object); len(p.block) >= blockBytes || len(p.block) > 0 && i == len(keys)-1 {
 			p.endBlock()

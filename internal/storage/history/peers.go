@@ -39,7 +39,7 @@ func (h *History) LocalValues(ctx context.Context, kvs []*entry.KeyValue) [][]by
 	values := make([][]byte, len(kvs))
 	for i, kv := range kvs {
 		if !kv.NeedsLoading() {
-			values[i] = kv.Value.Bytes()
+			values[i] = kv.Value.Stored()
 		}
 	}
 	return values

@@ -49,7 +49,7 @@ const (
 // loadBytesMax is about the most that one search of the bucket holds, beside what it has found.
 func (o Options) loadBytesMax() int64 { return max(o.ReadAheadBytes, readerBytesMax) / 2 }
 
-// Find returns a value if the record that wrote it is still in memory.
+// Find returns a value's stored form if the record that wrote it is still in memory.
 func (h *History) Find(id entry.ValueID) ([]byte, bool) {
 	if id.Revision < h.forgottenBefore.Load() {
 		return nil, false
@@ -60,9 +60,18 @@ func (h *History) Find(id entry.ValueID) ([]byte, bool) {
 	return h.findBeforeJump(id)
 }
 
-// LoadNoWait returns kv with its value, if that takes no waiting, and otherwise kv, which may be nil.
+// LoadNoWait returns kv with its plain value, if that takes no waiting, and otherwise without one. kv may be nil.
 // The value may be in the memory of buffer, if that has room.
 func (h *History) LoadNoWait(kv *entry.KeyValue, buffer []byte) *entry.KeyValue {
+	plain, err := h.LoadStoredNoWait(kv, buffer).Unpacked(buffer)
+	if err != nil {
+		return kv.Unloaded() // Load will say what is wrong
+	}
+	return plain
+}
+
+// LoadStoredNoWait is LoadNoWait that leaves a value in its stored form.
+func (h *History) LoadStoredNoWait(kv *entry.KeyValue, buffer []byte) *entry.KeyValue {
 	if !kv.NeedsLoading() {
 		return kv
 	}
@@ -90,8 +99,20 @@ func (h *History) Load(ctx context.Context, kvs []*entry.KeyValue) error {
 
 // LoadInto is Load for bulk work, which would make much garbage. It uses the memory of buffer as far as that goes.
 func (h *History) LoadInto(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error {
-	missing := h.loadLocal(ctx, kvs, buffer)
-	if len(missing) == 0 {
+	if err := h.loadMissing(ctx, kvs, h.loadAtHand(kvs, buffer, h.LoadNoWait)); err != nil {
+		return err
+	}
+	return store.Unpack(kvs)
+}
+
+// LoadStored is LoadInto that leaves the values in their stored form.
+func (h *History) LoadStored(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error {
+	return h.loadMissing(ctx, kvs, h.loadAtHand(kvs, buffer, h.LoadStoredNoWait))
+}
+
+// loadMissing loads the stored forms of the values at those places, which were not at hand.
+func (h *History) loadMissing(ctx context.Context, kvs []*entry.KeyValue, missing []int) error {
+	if missing = h.loadLocalRest(ctx, kvs, missing); len(missing) == 0 {
 		return nil
 	}
 	wanted := make([]*entry.KeyValue, len(missing))
@@ -134,7 +155,7 @@ func (h *History) LoadInParallel(ctx context.Context, kvs []*entry.KeyValue, buf
 			if i >= len(spans) {
 				return
 			}
-			if h.loadAtHand(spans[i].kvs, spans[i].buffer); done%spansBetweenYields == 0 {
+			if h.loadAtHand(spans[i].kvs, spans[i].buffer, h.LoadNoWait); done%spansBetweenYields == 0 {
 				yield.Yield()
 			}
 		}
@@ -184,16 +205,21 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 	return records
 }
 
-// loadLocal returns the places in kvs that still need loading.
+// loadLocal loads stored forms, and returns the places in kvs that still need loading.
 func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) (missing []int) {
-	if missing = h.loadAtHand(kvs, buffer); len(missing) > 0 && ctx.Err() == nil {
+	return h.loadLocalRest(ctx, kvs, h.loadAtHand(kvs, buffer, h.LoadStoredNoWait))
+}
+
+// loadLocalRest is loadLocal for the places that were not at hand.
+func (h *History) loadLocalRest(ctx context.Context, kvs []*entry.KeyValue, missing []int) []int {
+	if len(missing) > 0 && ctx.Err() == nil {
 		h.loadFromDisk(ctx, kvs, missing)
 	}
 	return slices.DeleteFunc(missing, func(i int) bool { return !kvs[i].NeedsLoading() })
 }
 
 // loadAtHand is loadLocal for the values that take no waiting.
-func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte) (missing []int) {
+func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte, load func(*entry.KeyValue, []byte) *entry.KeyValue) (missing []int) {
 	buffer = buffer[:cap(buffer)]
 	var sinceYield int
 	for i, kv := range kvs {
@@ -205,7 +231,7 @@ func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte) (missing []in
 			sinceYield = 0
 		}
 		n := min(kv.Value.Len(), len(buffer))
-		if kvs[i] = h.LoadNoWait(kv, buffer[:n:n]); kvs[i].NeedsLoading() {
+		if kvs[i] = load(kv, buffer[:n:n]); kvs[i].NeedsLoading() {
 			missing = append(missing, i)
 		}
 		buffer, sinceYield = buffer[n:], sinceYield+kv.Value.Len()

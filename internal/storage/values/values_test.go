@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -31,6 +32,27 @@ func sample(n int) (entry.ValueID, []byte) {
 
 func idOf(n int, b []byte) entry.ValueID {
 	return entry.ValueID{Revision: int64(n), Size: uint32(len(b)), Sum: xxhash.Sum64(b)}
+}
+
+func plainOf(id entry.ValueID, stored []byte) []byte {
+	plain, _ := id.AppendPlain(nil, stored)
+	return plain
+}
+
+func TestAPackedValueIsKeptAsItIsAndAnOldRecordIsRead(t *testing.T) {
+	c, _ := start(t, Options{Dir: t.TempDir()})
+	id, plain := sample(0)
+	packed := entry.AppendPacked(nil, plain)
+	c.Put(id, packed)
+	oldID, old := sample(2)
+	c.Put(oldID, s2.Encode(nil, old))
+	for range 2 {
+		if got, _ := c.Get(id); !bytes.Equal(got, packed) {
+			t.Errorf("%d packed bytes come back as %d", len(packed), len(got))
+		}
+		wantHits(t, c, 2, 3, 1)
+		c.drain()
+	}
 }
 
 // start runs a cache until stop is called or the test ends.
@@ -59,12 +81,12 @@ func hits(t testing.TB, c *Cache, from, to int) (found int) {
 	t.Helper()
 	for n := from; n < to; n++ {
 		id, want := sample(n)
-		if got, ok := c.GetNoWait(id, nil); ok && !bytes.Equal(got, want) {
+		if got, ok := c.GetNoWait(id, nil); ok && !bytes.Equal(plainOf(id, got), want) {
 			t.Errorf("value %d is wrong at hand", n)
 		}
 		if got, ok := c.Get(id); ok {
 			found++
-			if !bytes.Equal(got, want) {
+			if !bytes.Equal(plainOf(id, got), want) {
 				t.Errorf("value %d is wrong", n)
 			}
 			clear(got)
@@ -139,7 +161,7 @@ func TestValuesOfEverySizeOutliveTheProcess(t *testing.T) {
 	c.load(t.Context())
 	defer c.close()
 	wantHits(t, c, 0, 1200, 1200)
-	if got, _ := c.Get(idOf(-1, huge)); !bytes.Equal(got, huge) {
+	if got, _ := c.Get(idOf(-1, huge)); !bytes.Equal(plainOf(idOf(-1, huge), got), huge) {
 		t.Error("the huge value is not held")
 	}
 	if s := c.Stats(); s.Values != 1201 || s.Lost != 0 || s.MemoryBytes != 0 || len(c.allSegments()) != 3 {

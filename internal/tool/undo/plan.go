@@ -190,7 +190,7 @@ func alike(past *entry.KeyValue, now *mvccpb.KeyValue) bool {
 	case past == nil || past.Lease != now.Lease:
 		return false
 	case past.Value.Large():
-		return past.ValueID().Matches(now.Value)
+		return past.ValueID().MatchesPlain(now.Value)
 	}
 	return bytes.Equal(past.Value.Bytes(), now.Value)
 }
@@ -219,7 +219,7 @@ func (p *Plan) pastValue(ctx context.Context, c change) ([]byte, error) {
 	if err := p.values.Load(ctx, loaded, nil); err != nil {
 		return nil, err
 	}
-	return loaded[0].Value.Bytes(), nil
+	return loaded[0].Value.Plain()
 }
 
 // obstacle says why a change is not to be sent, if that is known.

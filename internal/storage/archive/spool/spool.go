@@ -23,7 +23,8 @@ type File struct {
 	file    *os.File   // has no name, and so cannot be left behind
 	key     *crypt.Key // of the file, if the cluster is encrypted
 	keys    []*entry.KeyValue
-	offsets []int64 // of each key's value
+	offsets []int64 // of each key's value, which has room for its plain form
+	lengths []int32 // of what is there
 }
 
 // Values copies the values of keys, which are in order.
@@ -32,7 +33,7 @@ func Values(ctx context.Context, a *archive.Archive, m head.Manifest, keys []*en
 	if err != nil {
 		return nil, err
 	}
-	s := &File{file: file, key: a.Options().Keys.NewKey(), keys: keys, offsets: make([]int64, len(keys))}
+	s := &File{file: file, key: a.Options().Keys.NewKey(), keys: keys, offsets: make([]int64, len(keys)), lengths: make([]int32, len(keys))}
 	var size int64
 	for i, kv := range keys {
 		if s.offsets[i] = size; kv.Value.Large() {
@@ -58,7 +59,7 @@ func (s *File) fill(ctx context.Context, a *archive.Archive, m head.Manifest) er
 			if _, err := s.file.WriteAt(s.key.Encrypted(value, nil), s.offsets[i]); err != nil {
 				fail(err)
 			}
-			copied[i] = true
+			s.lengths[i], copied[i] = int32(len(value)), true
 		})
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -79,7 +80,7 @@ func (s *File) fill(ctx context.Context, a *archive.Archive, m head.Manifest) er
 	}
 }
 
-// Load is a Loader for consecutive ones of s's keys.
+// Load is a Loader for consecutive ones of s's keys. It gives their stored forms.
 func (s *File) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	if len(kvs) == 0 {
 		return nil
@@ -89,7 +90,7 @@ func (s *File) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		if !kv.NeedsLoading() {
 			continue
 		}
-		value := make([]byte, kv.Value.Len()+s.key.Overhead())
+		value := make([]byte, int(s.lengths[first+i])+s.key.Overhead())
 		if _, err := s.file.ReadAt(value, s.offsets[first+i]); err != nil {
 			return err
 		}

@@ -163,7 +163,7 @@ func (v *verifier) apply(r entry.Record) bool {
 	var want entry.Record
 	v.state, want = v.state.Apply(r.Entry)
 	return slices.EqualFunc(r.Previous, want.Previous, func(stored, want *entry.KeyValue) bool {
-		return stored.Equal(want) && (stored == nil || !stored.Value.Large() || !stored.Value.Loaded() || stored.ValueID().Matches(stored.Value.Bytes()))
+		return stored.Equal(want) && (stored == nil || !stored.Value.Large() || !stored.Value.Loaded() || stored.ValueID().Matches(stored.Value.Stored()))
 	})
 }
 
