@@ -28,6 +28,8 @@ type Manifest struct {
 	Salvage Snapshot `json:"salvage,omitzero"`
 	// Draft is zero, or a snapshot that is being written, and that any leader can go on with.
 	Draft Draft `json:"draft,omitzero"`
+	// Outline is zero, or has the keys of a later state than any snapshot or the draft. It only shortens a restore.
+	Outline Snapshot `json:"outline,omitzero"`
 	// Index is the newest index, or zero. It names the earlier ones.
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
@@ -119,44 +121,17 @@ type Index struct {
 	KeysWeight int64 `json:"keys_weight"`
 }
 
-// A Snapshot names the objects that hold the whole state at one entry.
-type Snapshot struct {
-	Cluster uint64         `json:"cluster,string"`
-	Epoch   entry.Epoch    `json:"epoch"`  // of its writer
-	Serial  uint64         `json:"serial"` // never repeats within the epoch
-	At      entry.Position `json:"at"`
-	Wall    int64          `json:"wall"`   // of that entry
-	Weight  int64          `json:"weight"` // bytes of keys and values, uncompressed
-	Parts   int            `json:"parts"`
-	// Partial says that it lacks some large values. Only a manifest's Salvage does.
-	Partial bool `json:"partial,omitempty"`
-	// Outline says that it has no large values. Only a draft's Outline does.
-	Outline bool `json:"outline,omitempty"`
-}
-
-// A Draft is an unfinished snapshot. Its objects are not deleted, and only its writers read them.
-type Draft struct {
-	Name  string      `json:"name"`  // what theirs begin with
-	Epoch entry.Epoch `json:"epoch"` // in which it was begun
-	// Outline has its keys, and the serial before its own. A draft that v0.2.0 stored has none, and is given up.
-	Outline Snapshot `json:"outline,omitzero"`
-	// PartBytes is the weight at which each of its parts ends.
-	PartBytes int `json:"part_bytes,omitempty"`
-}
-
-// Snapshot returns what d will be, but for the count of its parts.
-func (d Draft) Snapshot() Snapshot {
-	s := d.Outline
-	s.Serial, s.Parts, s.Outline = s.Serial+1, 0, false
-	return s
-}
-
-// Outlines returns the draft's outline, if there is one. It is not older than any of the Snapshots.
-func (m Manifest) Outlines() []Snapshot {
-	if !m.Draft.Outline.Outline {
-		return nil
+// NewestSnapshot returns the last of the Snapshots, or zero.
+func (m Manifest) NewestSnapshot() Snapshot {
+	if len(m.Snapshots) == 0 {
+		return Snapshot{}
 	}
-	return []Snapshot{m.Draft.Outline}
+	return m.Snapshots[len(m.Snapshots)-1]
+}
+
+// Outlines returns the draft's and m's own, as far as they exist, oldest first. None is older than any of the Snapshots.
+func (m Manifest) Outlines() []Snapshot {
+	return slices.DeleteFunc([]Snapshot{m.Draft.Outline, m.Outline}, func(s Snapshot) bool { return !s.Outline })
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
@@ -214,9 +189,10 @@ type Amendment struct {
 	Index Index
 	// Snapshots replaces the list.
 	Snapshots []Snapshot
-	// Salvage and Draft replace the manifest's, and may point to zero.
+	// Salvage, Draft and Outline replace the manifest's, and may point to zero.
 	Salvage *Snapshot
 	Draft   *Draft
+	Outline *Snapshot
 	// Floor drops the history up to there. It is the oldest of Snapshots.
 	Floor entry.Position
 	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
@@ -241,6 +217,12 @@ func (m Manifest) Amend(a Amendment) Manifest {
 	}
 	if a.Draft != nil {
 		m.Draft = *a.Draft
+	}
+	if a.Outline != nil {
+		m.Outline = *a.Outline
+	}
+	if m.Outline.At.Index <= max(m.NewestSnapshot().At.Index, m.Draft.Outline.At.Index) {
+		m.Outline = Snapshot{}
 	}
 	if a.Floor.Index > m.Floor.Index {
 		m.Floor, m.Prelude = a.Floor, a.Prelude
@@ -279,8 +261,10 @@ func (m Manifest) Check() error {
 	if last := m.Prelude.Chunk.Last; m.Prelude.Exists() && (last.Revision != m.Floor.Revision || last.Index > m.Floor.Index) {
 		return fmt.Errorf("the prelude ends at %v, which does not lead to the floor %v", last, m.Floor)
 	}
-	if at := m.Draft.Outline.At; at.Index > m.Tip.Index {
-		return fmt.Errorf("the draft at %v is past the tip %v", at, m.Tip)
+	for _, s := range m.Outlines() {
+		if s.At.Index > m.Tip.Index {
+			return fmt.Errorf("the outline at %v is past the tip %v", s.At, m.Tip)
+		}
 	}
 	for _, s := range m.Snapshots {
 		if s.Partial || s.Outline {

@@ -77,6 +77,9 @@ func (s *State) Bytes() int64 { return s.bytes }
 // MemoryBytes estimates the memory that s takes for its keys, key leases, users and roles.
 func (s *State) MemoryBytes() int64 { return s.usage().memory }
 
+// OutlineBytes estimates how much of Bytes is keys and small values.
+func (s *State) OutlineBytes() int64 { return min(s.memory-int64(s.Keys())*keyOverheadBytes, s.bytes) }
+
 // Keys returns the number of live keys.
 func (s *State) Keys() int { return s.keys.len() }
 

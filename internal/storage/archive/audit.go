@@ -195,13 +195,17 @@ func (v Auditor) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Pac
 	return blocks, keys, err
 }
 
-// CheckParts reads each part of a damaged snapshot by itself, since the other checks end at the first.
-func (v Auditor) CheckParts(ctx context.Context, s head.Snapshot, note func(outcome error) error) error {
+// CheckParts reads each of s's own objects by itself, and tells sized how long each part should be. The other checks
+// end at the first that is damaged, and read only as much of a layer as is still live.
+func (v Auditor) CheckParts(ctx context.Context, s head.Snapshot, sized func(part string, bytes int64), note func(outcome error) error) error {
 	sizes := map[string]int64{}
 	if t, err := v.contents(ctx, s); err == nil {
 		for _, p := range partsOf(s, t) {
 			sizes[p.name] = p.bytes
+			sized(p.name, p.bytes)
 		}
+	} else if err := note(err); err != nil {
+		return err
 	}
 	weigh := func(name string) int64 { return cmp.Or(sizes[name], int64(v.opts.PartBytes)) }
 	return pipeline(ctx, v.Archive, objname.SnapshotObjects(s), weigh, func(ctx context.Context, name string) (outcome error, _ error) {
@@ -232,7 +236,7 @@ func (v Auditor) CompareSnapshot(ctx context.Context, s head.Snapshot, state *st
 	return err
 }
 
-// CheckValues checks that s has every large value of the state, where its tables say.
+// CheckValues checks that s and its layers have every large value of the state, where its tables say.
 // It tells sized how long each part should be.
 func (v Auditor) CheckValues(ctx context.Context, s head.Snapshot, state *store.State, sized func(part string, bytes int64)) error {
 	_, contents, err := v.readMeta(ctx, s)

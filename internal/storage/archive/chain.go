@@ -132,7 +132,15 @@ func (a *Archive) FindSnapshots(ctx context.Context, cluster uint64, objects []D
 			snapshots = append(snapshots, s)
 		}
 	}
-	return snapshots, locked, nil
+	// A keeper deletes a snapshot and its layers in any order.
+	complete := slices.Clone(snapshots)
+	return slices.DeleteFunc(snapshots, func(s head.Snapshot) bool {
+		lacks := slices.ContainsFunc(s.Chain(), func(layer head.Snapshot) bool { return !slices.ContainsFunc(complete, layer.Is) })
+		if lacks {
+			a.opts.Logger.Error("passing over a snapshot that lacks a layer", "object", objname.Meta(s))
+		}
+		return lacks
+	}), locked, nil
 }
 
 // describeSnapshot fills in what s's meta says of it.
@@ -141,7 +149,7 @@ func (a *Archive) describeSnapshot(ctx context.Context, name string, s *head.Sna
 	if err != nil {
 		return err
 	}
-	if _, err := decodePartLayouts(sections, s.Parts); err != nil {
+	if s.Inheritance, _, err = decodeContents(sections, s.Parts); err != nil {
 		return err
 	}
 	meta, err := sections[0].unpack(nil)

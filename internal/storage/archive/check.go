@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -21,8 +23,9 @@ import (
 // also looks for damage, while the nodes can still replace what is lost. A listing shows objects that
 // were deleted or overwritten. Bytes that change inside the store show only to a read.
 //
-// The *essential* objects are those that hold the present state: the newest snapshot, and the chunks
-// after it. They are listed in every round, and slowly read. The rest hold only history, and are only listed.
+// The *essential* objects are those that hold the present state: the newest snapshot with its layers, and the chunks
+// after it. They are listed in every round, and slowly read. The layers that the next snapshot may build on are read too, since
+// nothing else would ever replace a damaged one. The rest hold only history, and are only listed.
 
 const (
 	// checkInterval separates the rounds. At S3's prices their three listings cost $1.30 a month.
@@ -42,6 +45,7 @@ type expected struct {
 	object
 	bytes     int64 // or 0 if unknown
 	essential bool
+	lasting   bool   // the next snapshot may build on it
 	keys      extent // what a restore reads of it
 }
 
@@ -60,7 +64,7 @@ func essentials(all []expected) []expected {
 // expectedObjects returns the objects of m's snapshots, indexes and chunks. With onlyEssential it may leave
 // out the others, and does not read the indexes of hours of history.
 func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssential bool) (all []expected, err error) {
-	m, newest, live := h.Manifest, newestSnapshot(h.Manifest), a.Live
+	m, newest, live := h.Manifest, h.NewestSnapshot(), a.Live
 	if onlyEssential {
 		live = func(ctx context.Context, m head.Manifest) ([]head.Snapshot, []head.Chunk, error) {
 			chunks, err := a.chunks(ctx, m, entriesAfter(newest.At.Index))
@@ -76,9 +80,14 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range snapshots {
+	var lasting []head.Snapshot
+	if base, found := layers.OtherLine(m.Snapshots); found && base.Weight >= int64(a.opts.PartBytes) {
+		lasting = base.Chain()
+	}
+	for _, s := range head.WithLayers(snapshots) {
+		essential, lasts := slices.ContainsFunc(newest.Chain(), s.Is), slices.ContainsFunc(lasting, s.Is)
 		layouts := make([]partLayout, 1+s.Parts) // the first stands for the meta
-		if s == newest && !a.knownHarm().has(s) {
+		if (essential || lasts) && !a.knownHarm().has(s) {
 			if t, err := a.contents(ctx, s); err == nil {
 				copy(layouts[1:], t.parts)
 			} else if !IsDamage(err) {
@@ -87,7 +96,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		}
 		for i, name := range objname.SnapshotObjects(s) {
 			l := layouts[i]
-			all = append(all, expected{snapshotObject(s, name), l.bytes, s == newest, extent{name, l.keysAt, l.bytes - l.keysAt}})
+			all = append(all, expected{snapshotObject(s, name), l.bytes, essential, lasts, extent{name, l.keysAt, l.bytes - l.keysAt}})
 		}
 	}
 	for _, c := range chunks {
@@ -98,7 +107,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		if hasSummaries(c) {
 			keys.offset, keys.bytes = c.Summary, c.Footer-c.Summary
 		}
-		all = append(all, expected{chunkObject(c), c.Bytes, c.Last.Index > newest.At.Index, keys})
+		all = append(all, expected{chunkObject(c), c.Bytes, c.Last.Index > newest.At.Index, false, keys})
 	}
 	indexes, err := a.indexes(ctx, m)
 	for _, x := range indexes {
@@ -110,7 +119,9 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 // essentialPrefixes returns a few prefixes that cover h's essential objects, and not many more.
 func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
 	if len(h.Snapshots) > 0 {
-		prefixes = append(prefixes, objname.Snapshot(newestSnapshot(h.Manifest)))
+		for _, s := range h.NewestSnapshot().Chain() {
+			prefixes = append(prefixes, objname.Snapshot(s))
+		}
 	}
 	i := slices.IndexFunc(essential, func(e expected) bool { return strings.HasPrefix(e.name, objname.ChunksPrefix) })
 	if i < 0 {
@@ -219,9 +230,10 @@ type Checker struct {
 	dueAt   time.Time
 	skips   int // rounds until everything is listed again
 	seen    Stock
-	// scrubbed is the name of the last object that was read, and credit how many bytes more may be.
-	scrubbed string
-	credit   int64
+	// waiting has the turn at which each object was first seen or last read, and credit is how many bytes more may be.
+	waiting map[string]int
+	turn    int
+	credit  int64
 }
 
 // NewChecker returns a Checker that reports to a's Options.Damaged, and to its Maintainer.
@@ -247,24 +259,29 @@ func (c *Checker) Step(ctx context.Context, h head.Head) error {
 	if c.skips--; c.skips < 0 {
 		c.skips = len(all) / objectsPerRound
 	}
-	return a.readObjects(ctx, c.nextToScrub(essentials(all)), expected.whole)
+	return a.readObjects(ctx, c.nextToScrub(all), expected.whole)
 }
 
-// nextToScrub returns this round's share of the objects, going round them by name.
+// nextToScrub returns this round's share of the objects: those that have waited longest. Most are replaced
+// before their turn comes, and must not keep it from the layers that last for months.
 func (c *Checker) nextToScrub(objects []expected) (share []expected) {
-	objects = slices.DeleteFunc(objects, func(e expected) bool { return !fits(c.seen[e.name], e.bytes) })
-	slices.SortFunc(objects, func(x, y expected) int { return strings.Compare(x.name, y.name) })
+	objects = slices.DeleteFunc(objects, func(e expected) bool { return !e.essential && !e.lasting || !fits(c.seen[e.name], e.bytes) })
 	var total int64
+	c.turn++
+	waiting := make(map[string]int, len(objects))
 	for _, e := range objects {
-		total += e.bytes
+		total, waiting[e.name] = total+e.bytes, cmp.Or(c.waiting[e.name], c.turn)
 	}
-	c.credit = min(c.credit, 0) + max(scrubBytesMin, total/int64(scrubPeriod/checkInterval))
-	next := max(0, slices.IndexFunc(objects, func(e expected) bool { return e.name > c.scrubbed }))
-	for _, e := range slices.Concat(objects[next:], objects[:next]) {
+	slices.SortFunc(objects, func(x, y expected) int {
+		return cmp.Or(waiting[x.name]-waiting[y.name], strings.Compare(x.name, y.name))
+	})
+	c.waiting, c.credit = waiting, min(c.credit, 0)+max(scrubBytesMin, total/int64(scrubPeriod/checkInterval))
+	c.turn++
+	for _, e := range objects {
 		if c.credit <= 0 || len(share) == scrubObjectsMax {
 			break
 		}
-		share, c.scrubbed = append(share, e), e.name
+		share, waiting[e.name] = append(share, e), c.turn
 		c.credit -= c.seen[e.name].Bytes
 	}
 	return share

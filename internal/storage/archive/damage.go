@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/chain"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -43,11 +44,27 @@ type damageSet struct {
 	snapshots    []objname.Parsed // the latest to be reported. It is replaced and never changed
 }
 
-// has reports whether s is known to be damaged.
+// has reports whether s, or one of its layers, is known to be damaged.
 func (h damageSet) has(s head.Snapshot) bool {
-	l, _ := objname.Parse(objname.Meta(s))
-	return slices.Contains(h.snapshots, l)
+	_, found := h.within(s)
+	return found
 }
+
+// within returns the first of s's chain that is known to be damaged.
+func (h damageSet) within(s head.Snapshot) (_ head.Snapshot, found bool) {
+	if len(h.snapshots) == 0 {
+		return head.Snapshot{}, false
+	}
+	for _, layer := range s.Chain() {
+		if l, _ := objname.Parse(objname.Meta(layer)); slices.Contains(h.snapshots, l) {
+			return layer, true
+		}
+	}
+	return head.Snapshot{}, false
+}
+
+// damagedSnapshotsMax has room for all that a head can name, and as many that it has dropped.
+const damagedSnapshotsMax = 2 * layers.SnapshotsMax * (1 + head.LayersMax)
 
 // damageReports carry what readers found to the keeper.
 type damageReports struct {
@@ -74,16 +91,17 @@ func (a *Archive) ReportDamage(object string) {
 	case strings.HasPrefix(object, objname.IndexesPrefix):
 		h.index = max(h.index, l.Last)
 	case strings.HasPrefix(object, objname.SnapshotsPrefix) && !slices.Contains(h.snapshots, l):
-		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []objname.Parsed{l})
+		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-damagedSnapshotsMax):], []objname.Parsed{l})
 	}
 }
 
 // Lacks returns a *DamageError if the newest snapshot of m, or a chunk after it, is known to be
 // damaged. The nodes may then have the only copy of the present state, until the next snapshot.
 func (a *Archive) Lacks(m head.Manifest) error {
-	switch newest, found := newestSnapshot(m), a.knownHarm(); {
+	switch newest, found := m.NewestSnapshot(), a.knownHarm(); {
 	case found.has(newest):
-		return &DamageError{objname.Meta(newest), errors.New("it, or a part of its snapshot, is missing or corrupt, and no new snapshot has replaced it yet")}
+		layer, _ := found.within(newest)
+		return &DamageError{objname.Meta(layer), errors.New("it, or a part of its snapshot, is missing or corrupt, and no new snapshot has replaced it yet")}
 	case found.chunk > newest.At.Index:
 		return &DamageError{found.chunkName, errors.New("no snapshot has been taken past it yet")}
 	}

@@ -583,12 +583,12 @@ func rewriteSnapshot(l *Leader, spoil func(*entry.KeyValue)) string {
 	s := l.Latest.Snapshots[1]
 	w := l.Archive.NewSnapshotWriter(l.States[s.At.Index], func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		l.Load(kvs)
-		for i := range kvs {
-			kvs[i] = kvs[i].Clone()
-			spoil(kvs[i])
-		}
 		return nil
 	}, s.Cluster, s.Epoch, s.Serial)
+	for i, kv := range w.Keys() {
+		w.Keys()[i] = kv.Clone()
+		spoil(w.Keys()[i])
+	}
 	Must(w.Write(l.Ctx, s.Weight+1))
 	return objname.Snapshot(s)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -20,7 +21,7 @@ import (
 // A draft gets into the head only in the epoch in which it was begun, and one that has left never returns.
 // So if a head names it, all have since then, and no keeper can have condemned a part of it.
 //
-// A dead leader's put may land late, and another build may compress the same part to other bytes. So a
+// A dead leader's put may land late, and another node may have other bytes for the same values. So a
 // draft's objects are put only if they are absent, and whoever comes second takes the one that is there.
 //
 // After each share of the parts, their writer puts a progress object beside the outline. It has two sections:
@@ -29,21 +30,20 @@ import (
 // newOutlineWriter returns the writer of the outline for w, which has written nothing yet.
 func newOutlineWriter(w *snapshotWriter) *snapshotWriter {
 	s := w.Snapshot
-	s.Serial, s.Outline = s.Serial-1, true
-	// Once they are decoded, keys take several times their weight.
-	outline := w.archive.writerOf(s, nil, w.archive.opts.partBytes()/4, 1)
+	s.Serial, s.Outline, s.Inheritance = s.Serial-1, true, head.Inheritance{}
+	outline := w.archive.writerOf(s, nil, 0, 1)
 	outline.keys, outline.meta = w.keys, w.meta
 	return outline
 }
 
 // asDraft returns what the head says of w, once its outline is complete.
 func (w *snapshotWriter) asDraft() *head.Draft {
-	return &head.Draft{Name: objname.Snapshot(w.Snapshot), Epoch: w.Epoch, Outline: w.outline.Snapshot, PartBytes: w.partBytes}
+	return &head.Draft{Name: objname.Snapshot(w.Snapshot), Epoch: w.Epoch, Outline: w.outline.Snapshot, PartBytes: w.partBytes, Inheritance: w.Inheritance}
 }
 
-// inDraft reports whether an object is one of the draft's, or of its outline's.
+// inDraft reports whether an object is one of the draft's, its outline's or its layers'.
 func inDraft(m head.Manifest, object string) bool {
-	return m.Draft.Outline.Outline && (objname.InSnapshot(m.Draft.Outline, object) || objname.InSnapshot(m.Draft.Snapshot(), object))
+	return m.Draft.Outline.Outline && (objname.InSnapshot(m.Draft.Outline, object) || inChain(m.Draft.Snapshot(), object))
 }
 
 func draftObject(name string) object {
@@ -54,7 +54,7 @@ func draftObject(name string) object {
 func (a *Archive) canResume(h head.Head) bool {
 	d, found := h.Draft, a.knownHarm()
 	return d.Outline.Outline && d.Epoch >= h.Recovered && 0 < d.PartBytes && d.PartBytes <= a.opts.PartBytes &&
-		!found.has(d.Outline) && !found.has(d.Snapshot())
+		!found.has(d.Outline) && !found.has(d.Snapshot()) && a.mayGoOn(d.Snapshot(), h.Manifest)
 }
 
 // resumeDraft returns a writer that goes on from the draft's last progress object.
@@ -96,7 +96,7 @@ func (w *snapshotWriter) readProgress(ctx context.Context) error {
 		return err
 	}
 	if _, err = fmt.Sscanf(name, objname.ProgressPrefix(w.draft)+"%d", &w.Parts); err == nil {
-		_, err = decodePartLayouts(sections, w.Parts)
+		_, err = decodePartLayouts(sections, w.Snapshot)
 	}
 	if err == nil {
 		w.lastKey, err = sections[0].unpack(nil)
@@ -129,32 +129,50 @@ func (w *snapshotWriter) readOutline(ctx context.Context) error {
 }
 
 // adoptPart returns the layout of the part that the bucket already has, in place of ours.
-// The two hold the same sections, but their sizes may differ, and so the table of the blocks.
-func (a *Archive) adoptPart(ctx context.Context, p part, ours []byte) (partLayout, error) {
+// The two hold the same keys and values, but perhaps in other forms, and so in other blocks.
+func (w *snapshotWriter) adoptPart(ctx context.Context, p part) (partLayout, error) {
+	a := w.archive
 	theirs, err := a.fetch(ctx, draftObject(p.name), 0, 0)
 	if err != nil {
 		return partLayout{}, err
 	}
-	sections, _ := splitSections(a.opts.Keys, p.name, 0, ours)
-	l, same := partLayout{firstKey: p.firstKey}, len(sections) == len(theirs)
-	for i, at := 0, int64(0); same && i < len(sections); i++ {
-		if at == p.keysAt {
-			l.keysAt = l.bytes
+	// The blocks are those that have our next values. The table follows them, and then the keys.
+	l, values := partLayout{firstKey: p.firstKey}, w.valuesOf(p.keys)
+	var blocks []valueBlock
+	for len(values) > 0 && len(theirs) > 0 {
+		found := 0
+		if raw, err := theirs[0].unpack(nil); err == nil {
+			_ = matchValues(raw, len(values), func(i int) *entry.KeyValue { return values[i] }, func(i int, _ []byte) {
+				if i == found {
+					found++
+				}
+			})
 		}
-		if at == p.tableAt {
-			l.tableAt = l.bytes
-		} else {
-			want, _ := sections[i].unpack(nil)
-			got, err := theirs[i].unpack(nil)
-			same = err == nil && bytes.Equal(got, want)
+		if found == 0 {
+			break
 		}
-		at += a.storedBytes(sections[i])
-		l.bytes += a.storedBytes(theirs[i])
+		blocks = append(blocks, valueBlock{values[0].Key, l.tableAt, a.storedBytes(theirs[0])})
+		l.tableAt, values, theirs = l.tableAt+a.storedBytes(theirs[0]), values[found:], theirs[1:]
 	}
-	if !same {
+	if len(values) > 0 || len(theirs) == 0 || !listsBlocks(theirs[0], blocks) || !listsKeys(theirs[1:], p.keys) {
 		return partLayout{}, a.damaged(p.name, errors.New("it does not hold what its snapshot's outline says"))
 	}
+	l.keysAt = l.tableAt + a.storedBytes(theirs[0])
+	l.bytes = l.keysAt
+	for _, s := range theirs[1:] {
+		l.bytes += a.storedBytes(s)
+	}
 	return l, nil
+}
+
+func listsBlocks(table section, want []valueBlock) bool {
+	got, err := decodeValueBlocks(table)
+	return err == nil && slices.EqualFunc(got, want, func(x, y valueBlock) bool { return x.bytes == y.bytes && bytes.Equal(x.firstKey, y.firstKey) })
+}
+
+func listsKeys(sections []section, want []*entry.KeyValue) bool {
+	got, err := decodeKeys(sections)
+	return err == nil && slices.EqualFunc(got, want, (*entry.KeyValue).Equal)
 }
 
 // adoptSections fails unless the object that the bucket already has holds those sections.

@@ -35,7 +35,6 @@ const FormatVersion = formatVersion
 const InlineIdleMax = inlineIdleMax
 const ObjectsPerRound = objectsPerRound
 const RebuildPause = rebuildPause
-const ReplayEntriesMax = replayEntriesMax
 const RunBytesMin = runBytesMin
 const SectionHeaderBytes = sectionHeaderBytes
 const SnapshotRest = snapshotRest
@@ -48,7 +47,7 @@ func (a *Archive) LiveObjects(ctx context.Context, m head.Manifest) (map[string]
 	return a.liveObjects(ctx, m)
 }
 func (a *Archive) NewSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	return a.newSnapshotWriter(state, load, cluster, epoch, serial)
+	return a.newSnapshotWriter(snapshotOf(state, cluster, epoch, serial), state, load)
 }
 func (a *Archive) PreludeFor(ctx context.Context, m head.Manifest, s head.Snapshot) (p head.Prelude, ok bool, err error) {
 	return a.preludeFor(ctx, m, s)
@@ -62,10 +61,8 @@ func (a *Archive) WriteIndex(ctx context.Context, m head.Manifest, epoch entry.E
 func (k *Maintainer) Compact(ctx context.Context) error { return k.compact(ctx) }
 func (k *Maintainer) NextSerial() uint64                { return k.nextSerial() }
 func (o *Options) DecodeAhead() int                     { return o.decodeAhead() }
-func (p Policy) IsDue(newest head.Snapshot, chunks int, weight int64, entries entry.Index) bool {
-	return p.isDue(newest, chunks, weight, entries)
-}
-func (s section) Unpack(buf []byte) ([]byte, error) { return s.unpack(buf) }
+func (s section) Unpack(buf []byte) ([]byte, error)     { return s.unpack(buf) }
+func (w *snapshotWriter) Keys() []*entry.KeyValue       { return w.keys }
 func (w *snapshotWriter) Write(ctx context.Context, bytes int64) (done bool, err error) {
 	return w.write(ctx, bytes)
 }
@@ -77,7 +74,7 @@ var AppendRecord = appendRecord
 var AppendSection = appendSection
 var KeysOf = keysOf
 var MergeKeys = mergeKeys
-var NewestSnapshot = newestSnapshot
+var NewestSnapshot = head.Manifest.NewestSnapshot
 var SectionChecksum = sectionChecksum
 var SplitSections = splitSections
 var IsDescription = isDescription
@@ -99,3 +96,4 @@ func (a *Archive) PackFlat(cluster uint64, epoch entry.Epoch, after entry.Positi
 	c := p.packLike(a.opts.Keys, head.Chunk{Cluster: cluster, Epoch: epoch, After: after}, records, a.opts.BlockBytes).chunks[0].Chunk
 	return c, p.object
 }
+func (k *Maintainer) ListAgain() { k.listed = false }

@@ -15,7 +15,7 @@ import (
 
 // PutSnapshot writes all of a snapshot at once, for a head of h's cluster and epoch to name.
 func (a *Archive) PutSnapshot(ctx context.Context, h head.Head, state *store.State, load Loader) (head.Snapshot, error) {
-	w := a.newSnapshotWriter(state, load, h.Cluster, h.Epoch, 0)
+	w := a.newSnapshotWriter(snapshotOf(state, h.Cluster, h.Epoch, 0), state, load)
 	progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
 	for done := false; !done; progress.reach(w.Parts) {
 		var err error

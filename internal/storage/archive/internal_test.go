@@ -34,7 +34,8 @@ func FuzzPart(f *testing.F) {
 		s := must(splitSections(nil, "", 0, appendSection(nil, nil, "", raw)))[0]
 		_, _ = decodeKeys([]section{s})
 		_, _ = decodeValueBlocks(s)
-		_, _ = decodePartLayouts([]section{s, s}, 1)
+		_, _, _ = decodeContents([]section{s, s}, 1)
+		_ = matchValues(raw, 1, func(int) *entry.KeyValue { return &entry.KeyValue{Key: []byte("key")} }, func(int, []byte) {})
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 )
 
 // A Holder is the leader of one epoch, as housekeeping sees it.
@@ -34,7 +35,7 @@ const (
 	DefaultRetention     = 2 * time.Hour
 	DefaultRestorePeriod = 2 * time.Hour
 	DefaultDeleteGrace   = 5 * time.Minute
-	DefaultSnapshotBytes = 64 << 20
+	DefaultSnapshotBytes = layers.FreeBytes
 )
 
 // A Policy says what the bucket keeps. A zero duration means none; a zero size
@@ -51,12 +52,15 @@ type Policy struct {
 	// SnapshotBytes, or when there are SnapshotChunks of them. A large one waits for more.
 	SnapshotBytes  int64
 	SnapshotChunks int
+	// OutlineEntries is the least that an outline between snapshots waits for. A large one waits for more.
+	OutlineEntries int
 	// IndexChunks is how many chunks the head names before they move to an index.
 	IndexChunks int
 }
 
 const (
 	defaultSnapshotChunks = 1024
+	defaultOutlineEntries = 1_000_000 // about a second of a restore
 	defaultFoldChunks     = 16
 )
 
@@ -73,22 +77,16 @@ type Maintainer struct {
 	serial uint64
 	// inDoubt is an amendment that may or may not have landed. Until it has,
 	// nobody knows what is garbage.
-	inDoubt  *head.Amendment
-	snapshot *snapshotWriter // in progress, or nil
-	release  func(keys int)  // of what the holder retains for it
-	sharedAt time.Time       // when its last share was begun
-	caughtUp bool            // there has been a moment in this epoch when no snapshot was due
-
-	sinceSnapshot tally
+	inDoubt *head.Amendment
 
 	tip      entry.Position // the flushed one
 	tipSince time.Time
 
 	compactAt, rebuildAt time.Time // not before
-	snapshotAt, readAt   time.Time // not before, while the flush is behind
-	retryAt              time.Time // not before, since a snapshot was given up
-	retryPause           time.Duration
+	readAt               time.Time // not before, while the flush is behind
 	flush                flushLag
+	snapshotState
+	outlineState
 	ageState
 	gcState
 	repairs
@@ -98,6 +96,7 @@ type Maintainer struct {
 func NewMaintainer(a *Archive, h Holder, p Policy) *Maintainer {
 	p.SnapshotBytes = cmp.Or(p.SnapshotBytes, DefaultSnapshotBytes)
 	p.SnapshotChunks = cmp.Or(p.SnapshotChunks, defaultSnapshotChunks)
+	p.OutlineEntries = cmp.Or(p.OutlineEntries, defaultOutlineEntries)
 	p.IndexChunks = cmp.Or(p.IndexChunks, defaultFoldChunks)
 	return &Maintainer{archive: a, holder: h, policy: p, ageState: ageState{stamps: newLRU[entry.Index, entry.Stamp](stampsMax)}}
 }
@@ -124,7 +123,7 @@ type chore func(context.Context) error
 
 // upkeep is the chores that go on even while a delete hangs.
 func (k *Maintainer) upkeep(ctx context.Context) error {
-	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.dropDamagedSnapshots, k.compact, k.raiseFloor)
+	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.takeOutline, k.dropDamagedSnapshots, k.compact, k.raiseFloor)
 }
 
 // each does the chores in turn. One's trouble must not starve the rest, some of which are its cure.

@@ -93,7 +93,7 @@ func (a *Archive) CheckCopy(name string, data []byte) error {
 	return err
 }
 
-// CopySnapshot gives sink those of s's objects that it lacks. has is asked of each part, with the size that it should have.
+// CopySnapshot gives sink those of s's own objects that it lacks. has is asked of each part, with the size that it should have.
 func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, has func(ctx context.Context, name string, bytes int64) (bool, error), sink Sink) error {
 	contents, err := a.contents(ctx, s)
 	if err != nil {
@@ -109,7 +109,7 @@ func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, has func(ct
 		}
 		data, sections, err := a.download(ctx, snapshotObject(s, p.name), 0, p.bytes, nil)
 		if err == nil && p.name == objname.Meta(s) { // its size is not known, so it may have been cut between sections
-			if _, err = decodePartLayouts(sections, s.Parts); err != nil {
+			if _, err = decodePartLayouts(sections, s); err != nil {
 				err = a.damaged(p.name, err)
 			}
 		}

@@ -15,7 +15,7 @@ type reading struct {
 	last bookmark
 }
 
-// A bookmark says that so many of a snapshot's parts were sound.
+// A bookmark says that so many of a snapshot's parts were sound, counting from the first of its oldest layer.
 type bookmark struct {
 	snapshot head.Snapshot
 	parts    int
@@ -33,21 +33,24 @@ func (r *reading) set(b bookmark) {
 	r.last = b
 }
 
-// readShare checks the next parts of s against their checksums, and reports whether all its objects have
-// passed. It takes no more steps than writing s did, so that the floor keeps up with the snapshots.
+// readShare checks the next parts of s and its layers against their checksums, and reports whether all its objects have
+// passed. It takes no more steps than writing a whole snapshot does, so that the floor keeps up with the snapshots.
 func (a *Archive) readShare(ctx context.Context, s head.Snapshot) (done bool, err error) {
 	b := a.reading.get()
 	if b.snapshot != s {
 		b = bookmark{snapshot: s}
 	}
-	t, known := a.tables.get(objname.Meta(s))
-	if !known || b.parts == 0 {
-		if _, t, err = a.readMeta(ctx, s); err != nil {
-			return false, err
+	var all []part
+	for _, layer := range s.Chain() {
+		t, known := a.tables.get(objname.Meta(layer))
+		if !known || b.parts == 0 {
+			if _, t, err = a.readMeta(ctx, layer); err != nil {
+				return false, err
+			}
 		}
+		all = append(all, partsOf(layer, t)...)
 	}
-	parts := partsOf(s, t)[b.parts:]
-	parts = parts[:min(len(parts), PartsInFlight+s.Parts/snapshotSteps)]
+	parts := all[b.parts:min(len(all), b.parts+PartsInFlight+len(all)/snapshotSteps)]
 	buffers := a.newBuffers()
 	// Each counts four times, so that reading holds no more memory than writing did.
 	err = pipeline(ctx, a, parts, func(p part) int64 { return 4 * p.bytes }, func(ctx context.Context, p part) (struct{}, error) {
@@ -58,13 +61,13 @@ func (a *Archive) readShare(ctx context.Context, s head.Snapshot) (done bool, er
 		defer release()
 		buffer := buffers.get(p.bytes)
 		defer buffers.put(buffer)
-		_, _, err = a.download(ctx, snapshotObject(s, p.name), 0, p.bytes, buffer)
+		_, _, err = a.download(ctx, p.object(), 0, p.bytes, buffer)
 		return struct{}{}, err
 	}, func(struct{}) error {
 		b.parts++
 		return nil
 	})
-	if done = err == nil && b.parts == s.Parts; done {
+	if done = err == nil && b.parts == len(all); done {
 		b = bookmark{}
 	}
 	a.reading.set(b)

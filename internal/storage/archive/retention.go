@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 )
 
 // This file has the chores that let old history go.
@@ -46,8 +47,8 @@ func (k *Maintainer) compact(ctx context.Context) error {
 
 // raiseFloor drops the history before the newest snapshot that both compaction
 // and the restore period have passed. A watch may start at the compaction
-// revision, so the snapshot must be from before it, but see prelude.go. The floor never reaches the
-// last snapshot, so that there is always another way to restore. And since the history
+// revision, so the snapshot must be from before it, but see prelude.go. The floor never passes the
+// last snapshot that shares no layer with the newest, so that there is always another way to restore. And since the history
 // before a snapshot is the only way around damage to it, the snapshot is read whole first.
 func (k *Maintainer) raiseFloor(ctx context.Context) error {
 	m, state := k.holder.Head().Manifest, k.holder.State()
@@ -59,7 +60,8 @@ func (k *Maintainer) raiseFloor(ctx context.Context) error {
 	passedOver := func(s head.Snapshot) bool {
 		return s.At.Index <= m.Floor.Index || s.At.Revision > through || k.archive.knownHarm().has(s)
 	}
-	newest := len(m.Snapshots) - 2
+	other, _ := layers.OtherLine(m.Snapshots)
+	newest := slices.Index(m.Snapshots, other)
 	// To leave a reading for a newer snapshot could mean never to finish one.
 	if i := slices.Index(m.Snapshots, k.archive.reading.get().snapshot); i >= 0 && !passedOver(m.Snapshots[i]) {
 		newest = min(newest, i)

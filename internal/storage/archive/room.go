@@ -26,7 +26,7 @@ func (k *Maintainer) FitIn(room func() Room) { k.room = room }
 
 // dueForRoom reports whether a snapshot of state should be taken early, so that history can go.
 func (k *Maintainer) dueForRoom(ctx context.Context, m head.Manifest, state *store.State, room Room) (bool, error) {
-	newest := newestSnapshot(m)
+	newest := m.NewestSnapshot()
 	if state.Revision() == newest.At.Revision { // the prelude would keep it all
 		return false, nil
 	}

@@ -28,18 +28,11 @@ type losses struct {
 	written  int             // how many
 }
 
-func newestSnapshot(m head.Manifest) head.Snapshot {
-	if len(m.Snapshots) == 0 {
-		return head.Snapshot{}
-	}
-	return m.Snapshots[len(m.Snapshots)-1]
-}
-
 // note records that no snapshot could follow m's newest, and that a salvage did without some objects, if any.
 func (l *losses) note(m head.Manifest, without []*DamageError) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if newest := newestSnapshot(m); l.salvaged == nil || l.newest != newest {
+	if newest := m.NewestSnapshot(); l.salvaged == nil || l.newest != newest {
 		l.newest, l.salvaged, l.written = newest, map[string]bool{}, 0
 	}
 	if len(without) > 0 {
@@ -54,7 +47,7 @@ func (l *losses) note(m head.Manifest, without []*DamageError) {
 func (l *losses) gaveUp(m head.Manifest) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.salvaged != nil && l.newest == newestSnapshot(m)
+	return l.salvaged != nil && l.newest == m.NewestSnapshot()
 }
 
 // worthSalvaging reports whether a snapshot should go on as a salvage, once it lacks a value of that object.
@@ -62,7 +55,7 @@ func (l *losses) gaveUp(m head.Manifest) bool {
 func (l *losses) worthSalvaging(m head.Manifest, object string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.salvaged != nil && l.newest == newestSnapshot(m) && !l.salvaged[object] && l.written < salvagesMax
+	return l.salvaged != nil && l.newest == m.NewestSnapshot() && !l.salvaged[object] && l.written < salvagesMax
 }
 
 // doWithout reports whether w may go on without the values that a load has failed for. Its caller holds w's one buffer.

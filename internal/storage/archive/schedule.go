@@ -11,20 +11,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 )
 
-// This file decides when the maintainer takes a snapshot, how fast, and which ones the head keeps.
+// This file has the maintainer take snapshots, and paces them. What is due, and what it builds on, is in due.go.
 
 const (
-	// A large snapshot costs about as much to write as chunks of the same weight. It waits
-	// until they weigh chunksPerSnapshot times as much, not counting its first
-	// DefaultSnapshotBytes. A node that has lost its values may read all those chunks.
-	chunksPerSnapshot = 4
-	// It waits no longer than for replayEntriesMax, since the time of a restore follows the entries.
-	replayEntriesMax = 12_000_000
-	// It also waits for one more chunk than SnapshotChunks for each bytesPerChunk that it weighs.
-	bytesPerChunk = 8 << 20
-
 	// snapshotSteps is how many seconds a large snapshot is spread over. More would be gentler, but
 	// the values that are replaced meanwhile stay on the disk. If other chores have held it up, a step
 	// makes up for sharesMax of them.
@@ -40,9 +32,21 @@ const (
 	// A repair that lacked a value is tried again after retryPauseMin, doubling up to snapshotRest.
 	// A peer may only have missed one call, and nodes that are stopping wait only seconds for a repair.
 	retryPauseMin = 2 * time.Second
-	// snapshotsMax bounds those that the head names.
-	snapshotsMax = 8
 )
+
+// snapshotState is what a Maintainer knows of the snapshot that it is taking, or is to take next.
+type snapshotState struct {
+	snapshot *snapshotWriter // in progress, or nil
+	release  func(keys int)  // of what the holder retains for it
+	sharedAt time.Time       // when its last share was begun
+	caughtUp bool            // there has been a moment in this epoch when no snapshot was due
+
+	snapshotAt time.Time // not before, while the flush is behind
+	retryAt    time.Time // not before, since a snapshot was given up
+	retryPause time.Duration
+
+	sinceSnapshot tally
+}
 
 // takeSnapshot starts one if it is due, and writes the next share of it.
 func (k *Maintainer) takeSnapshot(ctx context.Context) error {
@@ -52,6 +56,9 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 		// It could be named only after the whole backlog, and no chunk would be folded out of the head meanwhile.
 		k.endSnapshot()
 		return nil
+	}
+	if w := k.snapshot; w != nil && !k.archive.mayGoOn(w.Snapshot, h.Manifest) {
+		k.endSnapshot()
 	}
 	if k.flush.behind && now().Before(k.snapshotAt) {
 		return nil
@@ -69,8 +76,8 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	if w.outline != nil {
 		return k.writeOutline(ctx)
 	}
-	// While the nodes have the only copy, speed matters more than gentleness.
-	done, err := k.writeShare(ctx, w, k.archive.Lacks(h.Manifest) != nil)
+	// While the nodes have the only copy, or the bucket has but one, speed matters more than gentleness.
+	done, err := k.writeShare(ctx, w, k.archive.Lacks(h.Manifest) != nil || k.archive.knownHarm().leavesOneCopy(h.Manifest))
 	if done && w.Partial {
 		k.endSnapshot()
 		done, err = false, k.nameSalvage(ctx, w, h.Manifest)
@@ -101,14 +108,14 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	k.caughtUp, k.retryPause = true, 0
 	// One at the same position is there only if it is damaged.
 	kept := slices.DeleteFunc(slices.Clone(h.Snapshots), func(old head.Snapshot) bool { return old.At == s.At })
-	change := head.Amendment{Needs: s.At.Index, Snapshots: thinSnapshots(append(kept, s)), Draft: new(head.Draft)}
+	change := head.Amendment{Needs: s.At.Index, Snapshots: layers.Thin(append(kept, s)), Draft: new(head.Draft)}
 	if h.Salvage.Partial && h.Salvage.At.Index <= s.At.Index {
 		change.Salvage = new(head.Snapshot)
 	}
 	if err := k.amend(ctx, change); err != nil {
 		return err
 	}
-	k.archive.opts.Logger.Info("took a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts)
+	k.archive.opts.Logger.Info("took a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts, "layers", len(s.Layers.List()), "inherited_bytes", s.Inherited)
 	return nil
 }
 
@@ -133,19 +140,22 @@ func (k *Maintainer) beginSnapshot(ctx context.Context, h head.Head) error {
 			return err
 		}
 	}
-	if due, err := k.snapshotDue(ctx, h.Manifest, k.holder.State()); !due {
+	if due, err := k.snapshotDue(ctx, h, k.holder.State()); !due {
 		k.caughtUp = k.caughtUp || err == nil
 		return err
 	}
 	var load Loader
 	state := k.holder.State()
 	load, k.release = k.holder.Retain(state)
+	s := snapshotOf(state, h.Cluster, h.Epoch, 0)
+	s.Inheritance = k.inheritance(h, state)
 	// A draft cannot become a salvage, since its next writer would not know what was left out.
-	draft := k.worthAnOutline(state) && !a.losses.gaveUp(h.Manifest)
+	draft := k.worthADraft(s, state) && !a.losses.gaveUp(h.Manifest)
 	if draft {
 		k.nextSerial() // the outline's
 	}
-	k.snapshot = a.newSnapshotWriter(state, load, h.Cluster, h.Epoch, k.nextSerial())
+	s.Serial = k.nextSerial()
+	k.snapshot = a.newSnapshotWriter(s, state, load)
 	if draft {
 		k.snapshot.outline = newOutlineWriter(k.snapshot)
 	} else {
@@ -154,10 +164,15 @@ func (k *Maintainer) beginSnapshot(ctx context.Context, h head.Head) error {
 	return nil
 }
 
-// worthAnOutline reports whether a snapshot of state should be a draft. With few large values an outline is most of
+// worthADraft reports whether s, of state, should be one. With few large values of its own, an outline is most of
 // the work over again. It is then only for a snapshot that was due before this epoch, and so may have been cut short already.
-func (k *Maintainer) worthAnOutline(state *store.State) bool {
-	return state.Bytes() > PartsInFlight*int64(k.archive.opts.PartBytes) && (state.Bytes() >= 2*state.MemoryBytes() || !k.caughtUp)
+func (k *Maintainer) worthADraft(s head.Snapshot, state *store.State) bool {
+	return k.archive.takesSteps(s.OwnWeight()) && (s.OwnWeight() >= 2*state.MemoryBytes() || !k.caughtUp)
+}
+
+// takesSteps reports whether so much of a snapshot is more than is uploaded together.
+func (a *Archive) takesSteps(weight int64) bool {
+	return weight > PartsInFlight*int64(a.opts.PartBytes)
 }
 
 // writeOutline makes a draft of the snapshot, once all its outline is written.
@@ -175,21 +190,28 @@ func (k *Maintainer) dropDraft(ctx context.Context) error {
 	return k.amend(ctx, head.Amendment{Draft: new(head.Draft)})
 }
 
-// writeShare writes what is due since the last share. That may take seconds, so folding goes on beside it.
-func (k *Maintainer) writeShare(ctx context.Context, w *snapshotWriter, hurry bool) (done bool, err error) {
-	now, share := k.archive.opts.Now, w.Weight/snapshotSteps
+// writeShare writes what is due since the last share.
+func (k *Maintainer) writeShare(ctx context.Context, w *snapshotWriter, hurry bool) (bool, error) {
+	now, share := k.archive.opts.Now, w.OwnWeight()/snapshotSteps
 	if !k.flush.behind {
 		share = int64(float64(share) * min(max(now().Sub(k.sharedAt).Seconds(), 1), sharesMax))
 	}
 	k.sharedAt = now()
-	// A fold that fails here is tried again in the next step, and says nothing of the snapshot.
-	foldErr := k.beside(ctx, k.buildIndex, func(ctx context.Context) error {
+	return k.writeBesideFolding(ctx, func(ctx context.Context) (bool, error) {
 		for until := now().Add(hurriedStep); ; {
-			done, err = w.write(ctx, share)
-			if done || err != nil || !hurry || k.flush.behind || !now().Before(until) {
-				return nil
+			if done, err := w.write(ctx, share); done || err != nil || !hurry || k.flush.behind || !now().Before(until) {
+				return done, err
 			}
 		}
+	})
+}
+
+// writeBesideFolding calls write, which may take seconds.
+func (k *Maintainer) writeBesideFolding(ctx context.Context, write func(context.Context) (bool, error)) (done bool, err error) {
+	// A fold that fails here is tried again in the next step, and says nothing of the snapshot.
+	foldErr := k.beside(ctx, k.buildIndex, func(ctx context.Context) error {
+		done, err = write(ctx)
+		return nil
 	})
 	if k.inDoubt != nil {
 		return false, errors.Join(err, fmt.Errorf("fold beside a snapshot: %v", foldErr))
@@ -232,66 +254,4 @@ func (f *flushLag) note(flushed, committed entry.Index, now time.Time) {
 		return
 	}
 	*f = flushLag{index: committed, since: now, behind: late && flushed < committed}
-}
-
-func (k *Maintainer) snapshotDue(ctx context.Context, m head.Manifest, state *store.State) (bool, error) {
-	newest, found := newestSnapshot(m), k.archive.knownHarm()
-	switch at, last := state.Position().Index, newest.At.Index; {
-	case at < last:
-		return false, nil
-	case m.Salvage.Partial, found.has(newest), last < found.chunk && found.chunk <= at:
-		return true, nil // a new node would trip over the damage
-	case at == last:
-		return false, nil
-	}
-	t := &k.sinceSnapshot
-	if t.after != newest.At.Index {
-		*t = tally{after: newest.At.Index, last: newest.At.Index}
-	}
-	chunks, err := k.archive.chunks(ctx, m, entriesAfter(t.last))
-	for _, c := range chunks {
-		t.chunks, t.weight, t.bytes, t.last = t.chunks+1, t.weight+c.Weight, t.bytes+c.Bytes, c.Last.Index
-	}
-	due := k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || IsDamage(err)
-	if k.room == nil || err != nil {
-		return due, err
-	}
-	room := k.room()
-	if due || !room.FitsSnapshot {
-		return room.FitsSnapshot, nil
-	}
-	return k.dueForRoom(ctx, m, state, room)
-}
-
-// A tally sums up the chunks that hold the entries after one, through another, so that a step looks only at new ones.
-type tally struct {
-	after, last   entry.Index
-	chunks        int
-	weight, bytes int64
-}
-
-// isDue reports whether another snapshot is worth writing, given what has come since the newest.
-func (p Policy) isDue(newest head.Snapshot, chunks int, weight int64, entries entry.Index) bool {
-	if chunks >= p.SnapshotChunks+int(newest.Weight/bytesPerChunk) {
-		return true
-	}
-	return weight >= max(newest.Weight, p.SnapshotBytes) &&
-		(weight >= chunksPerSnapshot*(newest.Weight-DefaultSnapshotBytes) || entries >= replayEntriesMax)
-}
-
-// thinSnapshots drops, from a list that is too long, the snapshot whose neighbours are
-// closest. The oldest is the base of the history and the two newest are what a
-// new node needs. The rest shorten a restore to a past moment, and are the steps
-// by which the floor rises, so they serve best evenly spread.
-func thinSnapshots(snapshots []head.Snapshot) []head.Snapshot {
-	if len(snapshots) <= snapshotsMax {
-		return snapshots
-	}
-	drop := 1
-	for i := 2; i < len(snapshots)-2; i++ {
-		if snapshots[i+1].Wall-snapshots[i-1].Wall < snapshots[drop+1].Wall-snapshots[drop-1].Wall {
-			drop = i
-		}
-	}
-	return slices.Delete(snapshots, drop, drop+1)
 }

@@ -16,11 +16,11 @@ import (
 // A part has three runs of sections, so that a restore reads only the last, and one
 // value takes one request:
 //
-//	blocks    of its large values, in the order of their keys. For each: its key, its revision, and its bytes
+//	blocks    of the large values that it does not leave to its layers, in the order of their keys: see valueblock.go
 //	table     one section. For each block: its first key behind its length, and its bytes
 //	keys      each behind its length, and then as entry.AppendVersion writes it
 //
-// The other object has a section for the state's meta, and one that says for each part:
+// The other object has a section for the state's meta, and one that has its inheritance, if any, and then says for each part:
 //
 //	key       its first, behind its length
 //	uvarints  the offset of its table, that of its keys, its bytes
@@ -55,46 +55,82 @@ func AllKeys(state *store.State) []*entry.KeyValue {
 	return keys
 }
 
-// decodePartLayouts decodes the second of a meta's sections, which must list so many parts.
-func decodePartLayouts(meta []section, parts int) (layouts []partLayout, err error) {
+// appendInheritance appends nothing for a whole snapshot. Otherwise it begins with a 0, which is no key's length:
+//
+//	uvarints  0, the weight that is inherited, the number of layers
+//	and for each layer its position, and as uvarints its epoch, serial, weight and parts
+//
+// The head says the same. This is for the time when that is lost.
+func appendInheritance(b []byte, in head.Inheritance) []byte {
+	list := in.Layers.List()
+	if len(list) > 0 {
+		b = appendNumbers(b, 0, in.Inherited, int64(len(list)))
+	}
+	for _, l := range list {
+		b = appendNumbers(entry.AppendPosition(b, l.At), int64(l.Epoch), int64(l.Serial), l.Weight, int64(l.Parts))
+	}
+	return b
+}
+
+func readInheritance(r *codec.Reader) (in head.Inheritance) {
+	r.Uvarint()
+	in.Inherited = int64(r.Uvarint())
+	n := r.Count()
+	if n > head.LayersMax {
+		r.Fail("it has too many layers")
+	}
+	for i := range min(n, head.LayersMax) {
+		in.Layers[i] = head.Layer{At: entry.ReadPosition(r), Epoch: entry.Epoch(r.Uvarint()), Serial: r.Uvarint(), Weight: int64(r.Uvarint()), Parts: int(r.Uvarint())}
+	}
+	return in
+}
+
+// decodeContents decodes the second of a meta's sections, which must list so many parts.
+func decodeContents(meta []section, parts int) (in head.Inheritance, layouts []partLayout, err error) {
 	if len(meta) != 2 {
-		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
+		return in, nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
 	}
 	raw, err := meta[1].unpack(nil)
 	if err != nil {
-		return nil, err
+		return in, nil, err
 	}
 	r := codec.NewReader(raw)
+	if len(raw) > 0 && raw[0] == 0 {
+		in = readInheritance(&r)
+	}
 	for r.Len() > 0 {
 		layouts = append(layouts, partLayout{r.Bytes(), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())})
 	}
 	if len(layouts) != parts {
 		r.Fail(fmt.Sprintf("%d of its %d parts are there", parts, len(layouts)))
 	}
-	return layouts, r.Err()
+	return in, layouts, r.Err()
+}
+
+// decodePartLayouts is decodeContents for the meta of s, or for the progress of its draft.
+func decodePartLayouts(meta []section, s head.Snapshot) ([]partLayout, error) {
+	in, layouts, err := decodeContents(meta, s.Parts)
+	if err == nil && in.Layers != s.Layers {
+		return nil, fmt.Errorf("%w: it has other layers than the head says", codec.ErrCorrupt)
+	}
+	return layouts, err
 }
 
 type part struct {
 	name   string
+	of     head.Snapshot // if it is being read
 	keys   []*entry.KeyValue
 	weight int
 	partLayout
 }
 
-func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
+// packPart packs keys, and the values of some of them, as far as those are loaded.
+func (p *packer) packPart(keys, values []*entry.KeyValue, blockBytes int) partLayout {
 	var table []byte
-	for i, kv := range keys {
-		if kv.Value.Large() && !kv.NeedsLoading() {
-			if len(p.block) == 0 {
-				table = codec.AppendBytes(table, kv.Key)
-			}
-			p.block = appendNumbers(codec.AppendBytes(p.block, kv.Key), kv.ModRevision)
-			p.block = codec.AppendBytes(p.block, kv.Value.Stored())
-		}
-		if start := len(p.object); len(p.block) >= blockBytes || len(p.block) > 0 && i == len(keys)-1 {
-			p.endBlock()
-			table = appendNumbers(table, int64(len(p.object)-start))
-		}
+	for values = slices.DeleteFunc(values, (*entry.KeyValue).NeedsLoading); len(values) > 0; {
+		start, first := len(p.object), values[0].Key
+		values = p.appendValueBlock(values, blockBytes)
+		table = appendNumbers(codec.AppendBytes(table, first), int64(len(p.object)-start))
 	}
 	l := partLayout{firstKey: keys[0].Key, tableAt: int64(len(p.object))}
 	p.object = appendSection(p.ring, p.object, p.name, table)
@@ -151,7 +187,7 @@ func decodeKeys(sections []section) (keys []*entry.KeyValue, err error) {
 
 func snapshotObject(s head.Snapshot, name string) object {
 	return object{name: name, namedBy: func(_ context.Context, m head.Manifest) bool {
-		return slices.Contains(m.SnapshotsAndSalvage(), s) || s == m.Prelude.Snapshot || s == m.Draft.Outline
+		return slices.ContainsFunc(head.WithLayers(slices.Concat(m.SnapshotsAndSalvage(), m.Outlines(), []head.Snapshot{m.Prelude.Snapshot})), s.Is)
 	}}
 }
 
@@ -163,7 +199,7 @@ func (a *Archive) readMeta(ctx context.Context, s head.Snapshot) (section, *tabl
 		return nil, nil, err
 	}
 	t := new(table)
-	if t.parts, err = decodePartLayouts(sections, s.Parts); err != nil {
+	if t.parts, err = decodePartLayouts(sections, s); err != nil {
 		return nil, nil, a.damaged(name, err)
 	}
 	a.tables.add(name, t, t.size())
@@ -179,10 +215,12 @@ func (a *Archive) contents(ctx context.Context, s head.Snapshot) (t *table, err 
 	return t, err
 }
 
+func (p part) object() object { return snapshotObject(p.of, p.name) }
+
 func partsOf(s head.Snapshot, t *table) []part {
 	parts := make([]part, len(t.parts))
 	for i, l := range t.parts {
-		parts[i] = part{name: objname.Part(s, i), partLayout: l}
+		parts[i] = part{name: objname.Part(s, i), of: s, partLayout: l}
 	}
 	return parts
 }
@@ -204,7 +242,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 	return meta, pipeline(ctx, a, partsOf(s, t), weigh, func(ctx context.Context, p part) ([]*entry.KeyValue, error) {
 		buffer := buffers.get(weigh(p))
 		defer buffers.put(buffer)
-		_, sections, err := a.download(ctx, snapshotObject(s, p.name), p.keysAt, weigh(p), buffer)
+		_, sections, err := a.download(ctx, p.object(), p.keysAt, weigh(p), buffer)
 		if err != nil {
 			return nil, err
 		}

@@ -5,20 +5,47 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 // This file finds large values in snapshots.
 
-func (s *search) inSnapshot(ctx context.Context, snapshot head.Snapshot, wants []want) (err error) {
+// inSnapshot looks for each of wants, which are not from after the snapshot, in the layer that its revision leads to.
+// Snapshots share layers, and a layer is searched once.
+func (s *search) inSnapshot(ctx context.Context, snapshot head.Snapshot, wants []want) error {
 	if len(wants) == 0 {
 		return nil
 	}
+	chain := snapshot.Chain()
+	shares := make([][]want, len(chain))
+	if len(chain) == 1 {
+		shares[0], wants = wants, nil
+	}
+	for _, w := range wants {
+		i := layers.Holding(chain, w.revision)
+		shares[i] = append(shares[i], w)
+	}
+	var places []int
+	for i, layer := range chain {
+		if len(shares[i]) > 0 && !slices.ContainsFunc(s.searched, layer.Is) {
+			places, s.searched = append(places, i), append(s.searched, layer)
+		}
+	}
+	spans, err := collect(ctx, s.Archive, places, func(ctx context.Context, i int) ([]span, error) { return s.spansIn(ctx, chain[i], shares[i]) })
+	if err != nil {
+		return err
+	}
+	return s.readSpans(ctx, slices.Concat(spans...), s.pickFromPart)
+}
+
+// spansIn returns what to read of a snapshot's own parts.
+func (s *search) spansIn(ctx context.Context, snapshot head.Snapshot, wants []want) ([]span, error) {
 	contents, err := s.contents(ctx, snapshot)
 	if err != nil {
-		return s.tolerate(err)
+		return nil, s.tolerate(err)
 	}
 	slices.SortFunc(wants, func(x, y want) int { return bytes.Compare(s.kvs[x.i].Key, s.kvs[y.i].Key) })
 	before := func(w want, key []byte) bool { return bytes.Compare(s.kvs[w.i].Key, key) < 0 }
@@ -39,10 +66,7 @@ func (s *search) inSnapshot(ctx context.Context, snapshot head.Snapshot, wants [
 		})
 		return spans, s.tolerate(err)
 	})
-	if err != nil {
-		return err
-	}
-	return s.readSpans(ctx, slices.Concat(spans...), s.pickFromPart)
+	return slices.Concat(spans...), err
 }
 
 // valueBlocks returns the table of a part.
@@ -62,17 +86,7 @@ func (a *Archive) valueBlocks(ctx context.Context, o object, l partLayout) ([]va
 	return t.valueBlocks, nil
 }
 
-// pickFromPart knows a value by its key and revision. The checksum only detects damage,
-// since a client can give its own value that of any other. The wants are in key order.
+// pickFromPart delivers those of wants, which are in key order, that a block has.
 func (s *search) pickFromPart(block *Scratch, wants []want) error {
-	r := codec.NewReader(block.raw)
-	for r.Len() > 0 && len(wants) > 0 {
-		key, revision, value := r.Bytes(), int64(r.Uvarint()), r.Bytes()
-		for ; len(wants) > 0 && bytes.Compare(s.kvs[wants[0].i].Key, key) <= 0; wants = wants[1:] {
-			if kv := s.kvs[wants[0].i]; bytes.Equal(kv.Key, key) && kv.ModRevision == revision && kv.ValueID().Matches(value) {
-				s.deliver(wants[0], value)
-			}
-		}
-	}
-	return r.Err()
+	return matchValues(block.raw, len(wants), func(i int) *entry.KeyValue { return s.kvs[wants[i].i] }, func(i int, value []byte) { s.deliver(wants[i], value) })
 }

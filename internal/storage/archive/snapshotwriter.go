@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -15,8 +16,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// PartsInFlight is how many parts are uploaded together.
-const PartsInFlight = 4
+const (
+	// PartsInFlight is how many parts are uploaded together, however little they shrink.
+	PartsInFlight = 4
+	// Up to partsInFlightMax are, if they fit in the same memory. One connection to a store carries only some 25 MB/s.
+	partsInFlightMax = 8
+)
 
 // A snapshotWriter uploads a state a few parts at a time, so that its caller
 // can pace it and do other work between. Only those parts' values are in memory.
@@ -31,14 +36,18 @@ type snapshotWriter struct {
 	lost       []*DamageError
 	maySalvage func(object string) bool
 	packers    freeList[packer]
+	uploading  budget // for the packers
 	// Parts counts those written so far.
 	head.Snapshot
+	inherited   int64 // the last revision whose values are left to its layers
 	keysWritten int
 	lastKey     []byte // of those
 	// What is left to write. The state itself would be a second tree for the collector to mark.
 	keys    []*entry.KeyValue
 	meta    []byte // its object's first section, before compression
 	layouts []byte // its second
+
+	alone bool // it is an outline, and no draft's
 
 	// The rest is for a draft: see draft.go.
 	outline *snapshotWriter // while that has yet to be named in the head
@@ -47,17 +56,26 @@ type snapshotWriter struct {
 	unread  []part          // of the outline, if so. They follow keys
 }
 
-func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+// snapshotOf returns what a head of that cluster and epoch will say of a whole snapshot, but for its parts.
+func snapshotOf(state *store.State, cluster uint64, epoch entry.Epoch, serial uint64) head.Snapshot {
+	return head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+}
+
+// newSnapshotWriter returns the writer of s, which is a snapshot or an outline of state.
+func (a *Archive) newSnapshotWriter(s head.Snapshot, state *store.State, load Loader) *snapshotWriter {
 	w := a.writerOf(s, load, a.opts.PartBytes, 1)
 	w.keys, w.meta = AllKeys(state), state.AppendMeta(nil)
 	return w
 }
 
 func (a *Archive) writerOf(s head.Snapshot, load Loader, partBytes, buffers int) *snapshotWriter {
+	if s.Outline { // once they are decoded, keys take several times their weight
+		partBytes = a.opts.partBytes() / 4
+	}
 	w := &snapshotWriter{
-		archive: a, load: load, partBytes: partBytes, Snapshot: s,
-		buffers: make(chan []byte, buffers), packers: make(freeList[packer], PartsInFlight),
+		archive: a, load: load, partBytes: partBytes, Snapshot: s, layouts: appendInheritance(nil, s.Inheritance), inherited: s.Layers.Through(),
+		buffers: make(chan []byte, buffers), packers: make(freeList[packer], partsInFlightMax),
+		uploading: newBudget(a.opts, PartsInFlight*a.opts.packerBytes()),
 	}
 	for range buffers {
 		w.buffers <- nil
@@ -73,9 +91,11 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 	if err != nil {
 		return false, err
 	}
-	err = pipeline(ctx, a, parts, func(part) int64 { return a.opts.TransferBytes / PartsInFlight }, w.putPart, func(p part) error {
+	err = pipeline(ctx, a, parts, func(part) int64 { return a.opts.TransferBytes / partsInFlightMax }, w.putPart, func(p part) error {
 		w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
-		a.partPutAt.Store(new(a.opts.Now()))
+		if !w.alone {
+			a.partPutAt.Store(new(a.opts.Now()))
+		}
 		n := len(p.keys)
 		w.Parts, w.keysWritten, w.lastKey, w.keys = w.Parts+1, w.keysWritten+n, p.keys[n-1].Key, w.keys[n:]
 		if !w.Outline { // whose snapshot still needs them
@@ -124,46 +144,64 @@ func (w *snapshotWriter) cut(ctx context.Context, bytes int64) (parts []part, _ 
 	return parts, nil
 }
 
+// holds reports whether kv's value goes into w's own blocks.
+func (w *snapshotWriter) holds(kv *entry.KeyValue) bool {
+	return kv.Value.Large() && !w.Outline && kv.ModRevision > w.inherited
+}
+
 func (w *snapshotWriter) weigh(kv *entry.KeyValue) int {
-	if w.Outline && kv.Value.Large() {
+	if kv.Value.Large() && !w.holds(kv) {
 		return len(kv.Key)
 	}
 	return len(kv.Key) + kv.Value.Len()
 }
 
 func (w *snapshotWriter) putPart(ctx context.Context, p part) (part, error) {
-	a, packer, attempts := w.archive, w.packers.get(), 0
-	if err := w.pack(ctx, &p, &packer); err != nil {
+	a, attempts := w.archive, 0
+	packer, release, err := w.pack(ctx, &p)
+	if err != nil {
 		return p, err
 	}
+	defer release()
 	defer a.NoteBuffer(packer.bytes())()
-	err := a.Retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
+	err = a.Retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
 	if errors.Is(err, bucket.ErrConditionFailed) {
-		p.partLayout, err = a.adoptPart(ctx, p, packer.object)
+		p.partLayout, err = w.adoptPart(ctx, p)
 	} else if err == nil && attempts == 1 {
 		packer.retire(w.packers, a.opts.packerBytes())
 	}
 	return p, err
 }
 
-// pack builds a part's object.
-func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error {
+// valuesOf returns those of keys that w holds.
+func (w *snapshotWriter) valuesOf(keys []*entry.KeyValue) (values []*entry.KeyValue) {
+	for _, kv := range keys {
+		if w.holds(kv) {
+			values = append(values, kv)
+		}
+	}
+	return values
+}
+
+// pack builds a part's object, and waits for room to upload it.
+func (w *snapshotWriter) pack(ctx context.Context, p *part) (into packer, release func(), err error) {
 	buffer := <-w.buffers
 	defer func() { w.buffers <- buffer }()
-	loaded := p.keys
-	if !w.Outline {
-		loaded = slices.Clone(loaded)
-		buffer = slices.Grow(buffer, int(store.UnloadedBytes(loaded)))
-		if err := w.load(ctx, loaded, buffer); err != nil && !w.doWithout(err) {
-			return fmt.Errorf("load the values of %s: %w", p.name, err)
+	values := w.valuesOf(p.keys)
+	if len(values) > 0 {
+		buffer = slices.Grow(buffer, int(store.UnloadedBytes(values)))
+		if err := w.load(ctx, values, buffer); err != nil && !w.doWithout(err) {
+			return into, nil, fmt.Errorf("load the values of %s: %w", p.name, err)
 		}
-		if len(w.lost) == 0 && slices.ContainsFunc(loaded, (*entry.KeyValue).NeedsLoading) {
+		if len(w.lost) == 0 && slices.ContainsFunc(values, (*entry.KeyValue).NeedsLoading) {
 			panic("archive: a snapshot lacks a value that was said to be loaded")
 		}
 	}
+	into = w.packers.get()
 	into.begin(w.archive.opts.Keys, p.name, int64(p.weight))
-	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
-	return nil
+	p.partLayout = into.packPart(p.keys, values, w.archive.opts.BlockBytes)
+	release, err = w.uploading.acquire(ctx, int64(cap(into.object)))
+	return into, release, err
 }
 
 // putSections puts an object that is only read whole, and that says the same whoever writes it.
@@ -180,9 +218,14 @@ func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) er
 	return w.archive.putObject(bucket.WithRepeats(ctx), name, object, bucket.Condition{Absent: w.draft.Outline})
 }
 
-// owns reports whether w, which may be nil, is at work on an object.
-func (w *snapshotWriter) owns(object string) bool {
-	return w != nil && (objname.InSnapshot(w.Snapshot, object) || w.outline.owns(object))
+// needs reports whether w, which may be nil, is at work on an object, or builds on it.
+func (w *snapshotWriter) needs(object string) bool {
+	return w != nil && (inChain(w.Snapshot, object) || w.outline.needs(object))
+}
+
+// inChain reports whether an object is one of s's, or of its layers'.
+func inChain(s head.Snapshot, object string) bool {
+	return strings.HasPrefix(object, objname.SnapshotsPrefix) && slices.ContainsFunc(s.Chain(), func(s head.Snapshot) bool { return objname.InSnapshot(s, object) })
 }
 
 // SnapshotAdvanced reports whether this process has uploaded a part of a snapshot within that time.

@@ -53,11 +53,11 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 			doubts = append(doubts, Doubt{after: c.After.Revision, last: c.Last.Revision})
 		}
 	}
-	for _, s := range m.SnapshotsAndSalvage() {
+	for _, s := range head.WithLayers(m.SnapshotsAndSalvage()) {
 		for i, name := range objname.SnapshotObjects(s) {
 			if changed(name, 0) {
 				a.tables.remove(name) // or this node could still read what no other can
-				doubts = append(doubts, Doubt{last: s.At.Revision, keys: a.keysOfPart(ctx, s, i-1)})
+				doubts = append(doubts, Doubt{after: s.Layers.Through(), last: s.At.Revision, keys: a.keysOfPart(ctx, s, i-1)})
 			}
 		}
 	}

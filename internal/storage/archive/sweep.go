@@ -23,6 +23,10 @@ import (
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
 //
+// A snapshot's layers are named with it. A new snapshot names old layers again, but only those that the head named as it
+// was begun. So no keeper had condemned them by then. This one spares them from then on, and a later one finds them in the
+// head's draft, or else this one can no longer change the head.
+//
 // Two attempts at one chunk may have omitted different previous values. Rebuilding the
 // indexes could name either, so both stay for as long as one is named. So does any chunk within a gap or the prelude,
 // and any that could take the place of a sound one: see mayDisplace.
@@ -236,6 +240,8 @@ func (k *Maintainer) mayDelete(o DataObject, h head.Head) bool {
 		return false
 	case inDraft(h.Manifest, o.Name):
 		return false
+	case k.snapshot.needs(o.Name), k.outline.needs(o.Name):
+		return false
 	case o.Kind == objname.ChunksPrefix && h.Prelude.Spans(o.Last): // even if one is lost, and the chain to the rest with it
 		return false
 	case o.Writer != h.Epoch:
@@ -243,7 +249,7 @@ func (k *Maintainer) mayDelete(o DataObject, h head.Head) bool {
 	case o.Kind == objname.ChunksPrefix:
 		return o.Last <= h.Tip.Index
 	}
-	return !k.snapshot.owns(o.Name)
+	return true
 }
 
 // liveObjects returns the objects that m keeps alive, with their sizes or 0 if unknown.
@@ -263,7 +269,7 @@ func (a *Archive) liveObjects(ctx context.Context, m head.Manifest) (map[string]
 	for _, c := range chunks {
 		named[objname.Chunk(c)] = c.Bytes
 	}
-	for _, s := range snapshots {
+	for _, s := range head.WithLayers(snapshots) {
 		for _, name := range objname.SnapshotObjects(s) {
 			named[name] = 0
 		}

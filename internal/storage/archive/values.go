@@ -84,7 +84,8 @@ type search struct {
 	yield func(int, []byte)
 	// done[i] is set once kvs[i] has been yielded, or if it need not be. Each is
 	// wanted from one block at a time, so one goroutine at a time uses it.
-	done []bool
+	done     []bool
+	searched []head.Snapshot // the layers
 
 	mu     sync.Mutex // guards damage
 	damage error      // the first that was met

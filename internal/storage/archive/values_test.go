@@ -300,29 +300,6 @@ func TestReadingDamagedValuesHasTheKeeperReplaceTheirSnapshot(t *testing.T) {
 	wantValues(l, l.Reader(), AllKeys(l.State())...)
 }
 
-func TestALargeSnapshotWaitsForMoreChunks(t *testing.T) {
-	const gb = 1 << 30
-	p := NewMaintainer(nil, nil, Policy{}).Policy()
-	for _, c := range []struct {
-		snapshot, weight int64
-		chunks           int
-		entries          entry.Index
-		want             bool
-	}{
-		{1 << 20, DefaultSnapshotBytes - 1, 1023, 1000, false},
-		{1 << 20, DefaultSnapshotBytes, 1, 1000, true},
-		{1 << 20, 1000, 1024, 1024, true},
-		{4 * gb, 15 * gb, 1100, 2_000_000, false},
-		{4 * gb, 16 * gb, 1100, 2_000_000, true},
-		{40 * gb, 39 * gb, 2500, ReplayEntriesMax, false},
-		{40 * gb, 80 * gb, 5000, ReplayEntriesMax, true},
-	} {
-		if got := p.IsDue(head.Snapshot{Weight: c.snapshot}, c.chunks, c.weight, c.entries); got != c.want {
-			t.Errorf("%+v: got %t", c, got)
-		}
-	}
-}
-
 // valueWithSum returns size bytes that begin with text and have that xxhash64. Each step of the
 // hash can be undone, so the last eight bytes can make it anything. size is 8 more than a multiple of 32.
 func valueWithSum(text string, size int, sum uint64) []byte {

@@ -19,6 +19,14 @@ type base struct {
 
 var origin = base{Snapshot: head.Snapshot{At: entry.Origin}}
 
+// snapshotsOf takes the empty state for a snapshot that shares nothing.
+func snapshotsOf(bases []base) (snapshots []head.Snapshot) {
+	for _, b := range bases {
+		snapshots = append(snapshots, b.Snapshot)
+	}
+	return snapshots
+}
+
 // A catalog is what a backup holds. The lists are in the order of history.
 type catalog struct {
 	bases   []base

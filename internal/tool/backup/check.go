@@ -36,18 +36,35 @@ const (
 	checksMax = 16
 )
 
-// A piece is a chunk or, if snapshot is set, a whole snapshot.
+// A piece is a chunk or, if snapshot is set, a snapshot's own objects. A layer is one piece, however many snapshots build on it.
 type piece struct {
 	name     string
-	last     entry.Index
-	bytes    int64 // for a snapshot, an estimate
+	last     entry.Index // for a snapshot, that of the last one that needs it
+	bytes    int64       // for a snapshot, an estimate
 	snapshot *head.Snapshot
+	finished bool // the snapshot is a base, and so has a description
 }
 
 func chunkPiece(l archive.Listed) piece { return piece{name: l.Name, last: l.Last, bytes: l.Bytes} }
 
-func snapshotPiece(s head.Snapshot) piece {
-	return piece{name: objname.Snapshot(s), last: s.At.Index, bytes: s.Weight, snapshot: &s}
+// snapshotPieces returns those that the bases need, each once.
+func snapshotPieces(bases []base) (pieces []piece) {
+	places := map[string]int{}
+	for _, b := range bases {
+		if b == origin {
+			continue
+		}
+		for _, s := range b.Chain() {
+			name := objname.Snapshot(s)
+			if i, known := places[name]; known {
+				pieces[i].last = b.At.Index
+				continue
+			}
+			places[name] = len(pieces)
+			pieces = append(pieces, piece{name: name, last: b.At.Index, bytes: s.OwnWeight(), snapshot: &s, finished: s.Is(b.Snapshot)})
+		}
+	}
+	return pieces
 }
 
 // A verdict is what the last reading of a piece found. It is zero if this process has made none.
@@ -62,9 +79,7 @@ func (c *catalog) footing() (pieces []piece) {
 		return nil
 	}
 	newest := c.bases[len(c.bases)-1]
-	if newest != origin {
-		pieces = append(pieces, snapshotPiece(newest.Snapshot))
-	}
+	pieces = snapshotPieces([]base{newest})
 	for _, l := range c.chain(newest.At.Index) {
 		pieces = append(pieces, chunkPiece(l))
 	}
@@ -76,11 +91,7 @@ func (c *catalog) older() (pieces []piece) {
 	if len(c.bases) == 0 {
 		return nil
 	}
-	for _, b := range c.bases[:len(c.bases)-1] {
-		if b != origin && b.At.Index >= c.expired {
-			pieces = append(pieces, snapshotPiece(b.Snapshot))
-		}
-	}
+	pieces = slices.DeleteFunc(snapshotPieces(c.bases), func(p piece) bool { return p.last < c.expired || p.last == c.bases[len(c.bases)-1].At.Index })
 	for _, l := range c.chunks {
 		if l.Last > max(c.expired, c.bases[0].At.Index) && l.Last <= c.bases[len(c.bases)-1].At.Index {
 			pieces = append(pieces, chunkPiece(l))
@@ -131,7 +142,7 @@ func (c *Copier) readChunk(ctx context.Context, name string) error {
 	return errors.Join(err, damage)
 }
 
-// readSnapshot checks all of its objects but the description.
+// readSnapshot checks all of its own objects but the description.
 func (c *Copier) readSnapshot(ctx context.Context, s head.Snapshot, wait pace, parallelism int) error {
 	return c.backup.checker(view{backup: c.backup.bucket}, parallelism).CopySnapshot(ctx, s,
 		func(ctx context.Context, _ string, bytes int64) (bool, error) { return false, wait(ctx, bytes) },
@@ -155,14 +166,23 @@ func (c *Copier) read(ctx context.Context, p piece, wait pace) error {
 		}
 		return c.readChunk(ctx, p.name)
 	}
-	data, err := c.backup.get(ctx, finishedName(*p.snapshot))
+	if p.finished {
+		if err := c.backup.checkDescription(ctx, *p.snapshot); err != nil {
+			return err
+		}
+	}
+	return c.readSnapshot(ctx, *p.snapshot, wait, parallelism)
+}
+
+func (b *Backup) checkDescription(ctx context.Context, s head.Snapshot) error {
+	data, err := b.get(ctx, finishedName(s))
 	if err == nil {
 		_, err = head.DecodeFromBackup[head.Snapshot](data)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", finishedName(*p.snapshot), err)
+		return fmt.Errorf("%s: %w", finishedName(s), err)
 	}
-	return c.readSnapshot(ctx, *p.snapshot, wait, parallelism)
+	return nil
 }
 
 // isUnreadable tells an object that a restore could not use from a request that has failed.

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 )
@@ -293,41 +294,43 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 	if known != nil {
 		return false, known
 	}
-	err := c.transferSnapshot(ctx, s)
-	return err == nil, err
+	if err := c.transferSnapshot(ctx, s); err != nil {
+		return false, err
+	}
+	if other, wanted := c.secondCopy(); wanted {
+		if err := c.transferSnapshot(ctx, other); !canBeGotAround(err) {
+			return true, err
+		}
+	}
+	return true, nil
 }
 
-// transferSnapshot copies those of s's objects that the backup lacks or has damaged. It reads all back before s counts as finished.
+// secondCopy returns a snapshot of the source's other line, if the backup's last two share their layers.
+// Runs that are far apart may meet the same line each time, and one damaged layer would then cost the whole backup.
+func (c *Copier) secondCopy() (_ head.Snapshot, wanted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := snapshotsOf(c.catalog.bases[max(len(c.catalog.bases)-basesMin, 0):])
+	other, found := layers.OtherLine(c.head.Snapshots)
+	return other, found && len(last) == basesMin && !layers.HaveTwoCopies(last) && !other.Shares(last[0]) && other.At.Index > last[0].At.Index
+}
+
+// transferSnapshot copies those of s's objects and its layers' that the backup lacks or has damaged. All are read back before s counts as finished.
 func (c *Copier) transferSnapshot(ctx context.Context, s head.Snapshot) error {
-	var had []bucket.Object
-	err := c.source.Retry(ctx, func() (err error) {
-		had, err = view{backup: c.backup.bucket}.List(ctx, objname.Snapshot(s))
-		return err
-	})
-	if err == nil {
-		err = c.source.CopySnapshot(ctx, s, func(ctx context.Context, name string, size int64) (bool, error) {
-			if !slices.ContainsFunc(had, func(o bucket.Object) bool { return o.Name == name }) {
-				return false, nil
-			}
-			found, err := c.backup.get(ctx, dataPrefix+name)
-			if errors.Is(err, bucket.ErrNotFound) {
-				return false, nil
-			}
-			// A change of key gives the source's other bytes, but the same size.
-			return err == nil && int64(len(found)) == size && c.backup.data.CheckCopy(name, found) == nil, err
-		}, c.store)
-	}
-	if err != nil {
-		if archive.IsDamage(err) || errors.Is(err, errSpoiled) {
+	verdicts := map[string]verdict{}
+	for _, layer := range s.Chain() {
+		v, err := c.transferLayer(ctx, layer, layer.Is(s))
+		if spoiled, ok := errors.AsType[sourceDamage](err); ok {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.damage[objname.Snapshot(s)] = damage{err, c.now()}
+			c.damage[objname.Snapshot(s)] = damage{spoiled.error, c.now()}
+			return spoiled.error
+		} else if err != nil {
+			return err
 		}
-		return err
-	}
-	began := c.now()
-	if err := c.readSnapshot(ctx, s, unpaced, c.backup.opts.Parallelism); err != nil {
-		return fmt.Errorf("read a snapshot back from the backup: %w", err)
+		if !v.began.IsZero() {
+			verdicts[objname.Snapshot(layer)] = v
+		}
 	}
 	if err := c.backup.put(ctx, finishedName(s), head.EncodeForBackup(s)); err != nil {
 		return err
@@ -336,9 +339,61 @@ func (c *Copier) transferSnapshot(ctx context.Context, s head.Snapshot) error {
 	defer c.mu.Unlock()
 	c.catalog.addBase(base{s, c.now()})
 	c.catalog.spoiled = slices.DeleteFunc(c.catalog.spoiled, func(l archive.Listed) bool { return l.Name == finishedName(s) })
-	c.verdicts[objname.Snapshot(s)] = verdict{began: began}
-	delete(c.unsound, objname.Snapshot(s))
+	for name, v := range verdicts {
+		c.verdicts[name] = v
+		delete(c.unsound, name)
+	}
 	return nil
+}
+
+// sourceDamage is why an object cannot be copied, until the source has mended it.
+type sourceDamage struct{ error }
+
+// transferLayer copies s's own objects, and reads them back. Unless always is set, it returns the
+// zero verdict and reads nothing if they are all there, and this process has found them sound.
+func (c *Copier) transferLayer(ctx context.Context, s head.Snapshot, always bool) (verdict, error) {
+	had := map[string]bool{}
+	err := c.source.Retry(ctx, func() error {
+		listed, err := view{backup: c.backup.bucket}.List(ctx, objname.Snapshot(s))
+		for _, o := range listed {
+			had[o.Name] = true
+		}
+		return err
+	})
+	if err != nil {
+		return verdict{}, err
+	}
+	c.mu.Lock()
+	last := c.verdicts[objname.Snapshot(s)]
+	c.mu.Unlock()
+	if !always && !last.began.IsZero() && last.damage == nil && !slices.ContainsFunc(objname.SnapshotObjects(s), func(name string) bool { return !had[name] }) {
+		return verdict{}, nil
+	}
+	// A layer that the backup has whole is not asked of the source, which may have lost it.
+	if v := (verdict{began: c.now()}); !always && had[objname.Meta(s)] && c.readSnapshot(ctx, s, unpaced, c.backup.opts.Parallelism) == nil {
+		return v, nil
+	}
+	err = c.source.CopySnapshot(ctx, s, func(ctx context.Context, name string, size int64) (bool, error) {
+		if !had[name] {
+			return false, nil
+		}
+		found, err := c.backup.get(ctx, dataPrefix+name)
+		if errors.Is(err, bucket.ErrNotFound) {
+			return false, nil
+		}
+		// A change of key gives the source's other bytes, but the same size.
+		return err == nil && int64(len(found)) == size && c.backup.data.CheckCopy(name, found) == nil, err
+	}, c.store)
+	if archive.IsDamage(err) || errors.Is(err, errSpoiled) {
+		return verdict{}, sourceDamage{err}
+	} else if err != nil {
+		return verdict{}, err
+	}
+	v := verdict{began: c.now()}
+	if err := c.readSnapshot(ctx, s, unpaced, c.backup.opts.Parallelism); err != nil {
+		return verdict{}, fmt.Errorf("read a snapshot back from the backup: %w", err)
+	}
+	return v, nil
 }
 
 // copyLedger notes which revisions the source's restores may use, so that one from the backup keeps clear of them.

@@ -41,8 +41,11 @@ func (c *Copier) needsMending(s head.Snapshot) bool {
 	if _, hopeless := c.damage[objname.Snapshot(s)]; hopeless || s.At.Index < c.catalog.expired {
 		return false
 	}
-	if _, unsound := c.unsound[objname.Snapshot(s)]; unsound {
-		return true
+	isBase := slices.ContainsFunc(c.catalog.bases, func(b base) bool { return b.Is(s) })
+	for _, layer := range s.Chain() {
+		if _, unsound := c.unsound[objname.Snapshot(layer)]; unsound && (isBase || layer.Is(s)) {
+			return true
+		}
 	}
 	// The newest is copySnapshot's.
 	return s.At.Index < c.bestBase().At.Index && slices.ContainsFunc(c.catalog.spoiled, func(l archive.Listed) bool { return l.Name == finishedName(s) })
@@ -52,4 +55,16 @@ func (c *Copier) needsMending(s head.Snapshot) bool {
 func (c *Copier) forget(name string) {
 	delete(c.verdicts, name)
 	delete(c.unsound, name)
+}
+
+// forgetSnapshots is forget for those that none of the catalog's bases needs any more. The caller holds mu.
+func (c *Copier) forgetSnapshots(dropped []base) {
+	needed := snapshotPieces(c.catalog.bases)
+	for _, p := range snapshotPieces(dropped) {
+		if i := slices.IndexFunc(needed, func(other piece) bool { return other.name == p.name }); i < 0 {
+			c.forget(p.name)
+		} else if _, unsound := c.unsound[p.name]; unsound && p.finished { // it may be only the description that was
+			c.forget(p.name)
+		}
+	}
 }

@@ -134,7 +134,9 @@ func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
 		present[l.Name] = true
 	}
 	c.bases = slices.DeleteFunc(c.bases, func(s base) bool {
-		partial := s != origin && slices.ContainsFunc(objname.SnapshotObjects(s.Snapshot), func(name string) bool { return !present[name] })
+		partial := s != origin && slices.ContainsFunc(s.Chain(), func(layer head.Snapshot) bool {
+			return slices.ContainsFunc(objname.SnapshotObjects(layer), func(name string) bool { return !present[name] })
+		})
 		if partial {
 			c.spoiled = append(c.spoiled, archive.Listed{Object: bucket.Object{Name: finishedName(s.Snapshot)}, Last: s.At.Index})
 		}
@@ -154,7 +156,10 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var lost []string
+	var (
+		lost    []string
+		dropped []base
+	)
 	c.catalog.chunks = slices.DeleteFunc(c.catalog.chunks, func(l archive.Listed) bool {
 		_, was := known.findChunk(l.Name)
 		_, is := found.findChunk(l.Name)
@@ -173,10 +178,11 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 			lost = append(lost, "one of the snapshot "+finishedName(b.Snapshot))
 		}
 		if gone {
-			c.forget(objname.Snapshot(b.Snapshot))
+			dropped = append(dropped, b)
 		}
 		return gone
 	})
+	c.forgetSnapshots(dropped)
 	c.catalog.spoiled = found.spoiled
 	if len(lost) == 0 {
 		return nil

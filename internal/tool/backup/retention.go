@@ -2,28 +2,30 @@ package backup
 
 import (
 	"context"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// basesMin are kept whatever their age, so that one damaged snapshot does not cost the whole backup.
+// basesMin are kept whatever their age, so that one damaged snapshot does not cost the whole backup. More are, if those share a layer.
 const basesMin = 2
 
 // Expire deletes what is needed only for moments more than retention ago. With 0 it deletes nothing.
 // Ages count from when a snapshot was copied, so a leader's wrong clock shortens nothing.
 func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 	c.mu.Lock()
-	bases := slices.Clone(c.catalog.bases)
+	bases, coming := slices.Clone(c.catalog.bases), c.head.Snapshots
 	c.mu.Unlock()
 	if retention == 0 || len(bases) == 0 {
 		return nil
 	}
 	var finished []string
-	for ; len(bases) > basesMin && c.now().Sub(bases[1].finished) >= retention; bases = bases[1:] {
+	for ; layers.HaveTwoCopies(snapshotsOf(bases[1:])) && c.now().Sub(bases[1].finished) >= retention; bases = bases[1:] {
 		if bases[0] != origin {
 			finished = append(finished, finishedName(bases[0].Snapshot))
 		}
@@ -44,20 +46,24 @@ func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 	if err != nil {
 		return err
 	}
+	// A layer stays while a snapshot builds on it. One that the source names may be on its way here, by another copier.
+	needed := map[string]bool{}
+	for _, s := range slices.Concat(snapshotsOf(bases), coming) {
+		for _, layer := range s.Chain() {
+			needed[objname.Snapshot(layer)] = needed[objname.Snapshot(layer)] || s.At.Index >= floor
+		}
+	}
 	var names []string
 	for _, p := range parts {
-		if p.Last < floor {
+		if folder, _ := path.Split(p.Name); p.Last < floor && !needed[folder] {
 			names = append(names, dataPrefix+p.Name)
 		}
 	}
 	expired := func(l archive.Listed) bool { return l.Last <= floor }
 	c.mu.Lock()
-	c.catalog.bases = slices.DeleteFunc(c.catalog.bases, func(b base) bool {
-		if b.At.Index < floor {
-			c.forget(objname.Snapshot(b.Snapshot))
-		}
-		return b.At.Index < floor
-	})
+	dropped := slices.DeleteFunc(slices.Clone(c.catalog.bases), func(b base) bool { return b.At.Index >= floor })
+	c.catalog.bases = c.catalog.bases[len(dropped):]
+	c.forgetSnapshots(dropped)
 	c.catalog.expired = max(c.catalog.expired, floor)
 	for _, l := range c.catalog.chunks {
 		if expired(l) {

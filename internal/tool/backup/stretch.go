@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -74,7 +75,11 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 		c.bases = c.bases[:end]
 		c.chunks = slices.DeleteFunc(c.chunks, func(l archive.Listed) bool { return l.After >= c.bases[end-1].At.Index })
 	}
-	c.bases = c.bases[max(0, next-basesAround):]
+	first := max(0, next-basesAround)
+	if other, found := layers.OtherLine(snapshotsOf(c.bases[:next])); found { // those nearer may share a damaged layer
+		first = min(first, slices.Index(snapshotsOf(c.bases), other))
+	}
+	c.bases = c.bases[first:]
 	all, damage, err := b.stretches(ctx, &c)
 	if err != nil {
 		return Stretch{}, err

@@ -161,11 +161,16 @@ func (in *Inspector) printSnapshot(s head.Snapshot) {
 	var partial string
 	if s.Partial {
 		partial = ", a salvage that lacks some values"
-	} else if s.Outline {
+	} else if s == in.head.Draft.Outline {
 		partial = ", the outline of a snapshot that is being written"
+	} else if s.Outline {
+		partial = ", an outline, which has no large values"
 	}
 	fmt.Fprintf(in.out, "%s: revision %d, %s, %d bytes of keys and values in %d parts%s\n",
 		objname.Snapshot(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts, partial)
+	for _, layer := range s.Chain()[:len(s.Layers.List())] {
+		fmt.Fprintf(in.out, "  builds on %s: revision %d, %d bytes in %d parts\n", objname.Snapshot(layer), layer.At.Revision, layer.Weight, layer.Parts)
+	}
 }
 
 func (in *Inspector) printEntry(e *entry.Entry) {

@@ -373,3 +373,25 @@ func (l *Leader) Spill() error {
 	_, err := l.Archive.SpillChunk(l.Latest.Cluster, after, l.Records[after.Index:])
 	return err
 }
+
+// NewLayeredLeader returns a leader whose keys are mostly written once, and whose snapshots build on each other.
+func NewLayeredLeader(t testing.TB, o archive.Options, p archive.Policy) *Leader {
+	p.SnapshotChunks = 4
+	l := NewLeader(t, o, p)
+	for i := range 6 {
+		l.Put(fmt.Sprint("/cold/first/", i), 400)
+	}
+	for len(l.Latest.NewestSnapshot().Layers.List()) < 2 {
+		l.RunLayered(1)
+	}
+	return l
+}
+
+// RunLayered is Run, with a large value in each second that is never replaced.
+func (l *Leader) RunLayered(seconds int) {
+	l.T.Helper()
+	for range seconds {
+		l.Put(fmt.Sprint("/cold/", len(l.Records)), 300)
+		l.Run(1, 2)
+	}
+}

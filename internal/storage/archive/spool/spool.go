@@ -80,18 +80,21 @@ func (s *File) fill(ctx context.Context, a *archive.Archive, m head.Manifest) er
 	}
 }
 
-// Load is a Loader for consecutive ones of s's keys. It gives their stored forms.
+// Load is a Loader for some of s's keys, in order. It gives their stored forms.
 func (s *File) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	if len(kvs) == 0 {
 		return nil
 	}
-	first, _ := slices.BinarySearchFunc(s.keys, kvs[0].Key, func(kv *entry.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
+	at, _ := slices.BinarySearchFunc(s.keys, kvs[0].Key, func(kv *entry.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
 	for i, kv := range kvs {
 		if !kv.NeedsLoading() {
 			continue
 		}
-		value := make([]byte, int(s.lengths[first+i])+s.key.Overhead())
-		if _, err := s.file.ReadAt(value, s.offsets[first+i]); err != nil {
+		for !bytes.Equal(s.keys[at].Key, kv.Key) {
+			at++
+		}
+		value := make([]byte, int(s.lengths[at])+s.key.Overhead())
+		if _, err := s.file.ReadAt(value, s.offsets[at]); err != nil {
 			return err
 		}
 		value, err := s.key.Decrypt(value, nil)

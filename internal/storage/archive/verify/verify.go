@@ -60,6 +60,7 @@ type verifier struct {
 	archive.Auditor
 	report    Report
 	snapshots []head.Snapshot // still to check
+	read      []head.Snapshot // those, and the layers, whose own objects have all been read
 	// state is what the history so far comes to. After a bad chunk it is nil
 	// until the next snapshot.
 	state *store.State
@@ -178,11 +179,11 @@ func (v *verifier) checkSnapshots(ctx context.Context, reached entry.Index) erro
 		} else {
 			v.state, err = v.LoadSnapshot(ctx, s)
 		}
-		sound := &v.report.Snapshots
+		sound, size := &v.report.Snapshots, func(part string, bytes int64) { v.sizes[part] = sized{bytes: bytes} }
 		if s.Outline {
 			sound = new(int)
 		} else if err == nil {
-			err = v.CheckValues(ctx, s, v.state, func(part string, bytes int64) { v.sizes[part] = sized{bytes: bytes} })
+			err = v.CheckValues(ctx, s, v.state, size)
 		}
 		if s.At.Index < reached {
 			v.state = nil // it lies within a bad chunk
@@ -190,8 +191,15 @@ func (v *verifier) checkSnapshots(ctx context.Context, reached entry.Index) erro
 		if err := v.note(err, sound); err != nil {
 			return err
 		}
-		if archive.IsDamage(err) {
-			if err := v.CheckParts(ctx, s, func(outcome error) error { return v.note(outcome, new(int)) }); err != nil {
+		if !archive.IsDamage(err) {
+			v.read = append(v.read, s)
+		}
+		for _, layer := range s.Chain() {
+			if slices.ContainsFunc(v.read, layer.Is) {
+				continue
+			}
+			v.read = append(v.read, layer)
+			if err := v.CheckParts(ctx, layer, size, func(outcome error) error { return v.note(outcome, new(int)) }); err != nil {
 				return err
 			}
 		}
