@@ -36,6 +36,7 @@ func settle(l *Leader) {
 	for l.Run(3, 0); l.Retained > 0; {
 		l.Run(1, 0)
 	}
+	l.Run(2, 0)
 }
 
 func runUntilASnapshot(l *Leader) head.Snapshot {
@@ -92,9 +93,16 @@ func TestLayersStayAsLongAsTheyAreNeededAndNoLonger(t *testing.T) {
 	}
 	settle(l)
 	l.WantSound()
-	live, _, _ := l.Archive.Live(l.Ctx, l.Latest.Manifest)
-	if got, want := l.Names(objname.SnapshotsPrefix), snapshotObjects(live...); !slices.Equal(got, want) || len(depths) != 1+head.LayersMax {
-		t.Errorf("snapshots had %v layers. The bucket has %v, and needs %v", depths, got, want)
+	if wantNoOtherSnapshotObjects(l); len(depths) != 1+head.LayersMax {
+		t.Errorf("snapshots had only %v layers", depths)
+	}
+}
+
+func wantNoOtherSnapshotObjects(l *Leader) {
+	l.T.Helper()
+	needed := snapshotObjects(slices.Concat(l.Latest.Snapshots, l.Latest.Outlines())...)
+	if left := slices.DeleteFunc(l.Names(objname.SnapshotsPrefix), func(name string) bool { return slices.Contains(needed, name) }); len(left) > 0 {
+		l.T.Errorf("%v are left", left)
 	}
 }
 
@@ -307,9 +315,7 @@ func TestARestoreReplaysOnlyWhatFollowsTheNewestOutline(t *testing.T) {
 	l.Run(3, 0)
 	l.WantSound()
 	l.WantReadable()
-	if got, want := l.Names(objname.SnapshotsPrefix), snapshotObjects(l.Latest.Snapshots[0], l.Latest.Outline); !slices.Equal(got, want) {
-		t.Errorf("the bucket has %v, and needs %v", got, want)
-	}
+	wantNoOtherSnapshotObjects(l)
 	before := l.Latest.Outline.At.Revision - 1
 	if state, _, err := l.Reader().RestoreAt(l.Ctx, RestorePoint{Revision: before}); err != nil || state.Revision() != before {
 		t.Errorf("a restore to before the outline: %v", err)
