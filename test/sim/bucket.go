@@ -291,6 +291,7 @@ func (r remote) riskCollision(ctx context.Context, name string, d time.Duration)
 func (r remote) Delete(ctx context.Context, name string) error {
 	_, err := request(r, ctx, "delete", name, func() (any, error) {
 		w := r.p.w
+		w.checkNoSnapshotNeeds(name)
 		err := w.objects.Delete(context.Background(), name)
 		if r.p.node.luck.upkeep.chance(0.02) {
 			w.checkBucket()

@@ -63,6 +63,7 @@ type plan struct {
 
 	requestGap   time.Duration // between clients' requests
 	keyCount     int
+	hotShare     float64 // of the writes go to the first two keys, once most keys exist
 	valueBytes   int
 	deleteShare  float64 // of the writes
 	grantsLeases bool    // and attaches keys to them, and revokes some

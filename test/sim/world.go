@@ -32,6 +32,7 @@ const (
 
 // A world is one run. Only one goroutine or coroutine of it runs at a time.
 type world struct {
+	layersMet
 	computed  int           // the jobs that have begun beside the steps
 	loads     int           // and the loads of values for writes
 	loadsHang time.Duration // until then

@@ -46,6 +46,9 @@ func keyName(i int) []byte { return fmt.Appendf(nil, "k%05d", i) }
 // newWrite draws a transaction, as a client of p might make it.
 func (w *world) newWrite(p *process) *write {
 	i := w.IntN(w.keyCount)
+	if w.hotShare > 0 && len(w.writes) > 2*w.keyCount && w.chance(w.hotShare) {
+		i = w.IntN(2)
+	}
 	x := &write{key: keyName(i), expects: -1}
 	if w.chance(w.deleteShare) {
 		x.deletes = w.drawDeletion(i + 1)

@@ -419,6 +419,16 @@ func (b *rebuilder) keep(ctx context.Context, end branchEnd) (kept bool, err err
 			return false, err
 		}
 	}
+	// If those two share a layer, one of the other line has the second copy of its values.
+	for _, s := range slices.Backward(onBranch) {
+		if len(m.Snapshots) == 2 && m.Snapshots[0].Shares(m.Snapshots[1]) && !s.Shares(m.Snapshots[1]) {
+			state = nil
+			if err := b.addSnapshot(ctx, &m, s, &state); err != nil {
+				return false, err
+			}
+			slices.SortStableFunc(m.Snapshots, func(x, y head.Snapshot) int { return cmp.Compare(x.At.Index, y.At.Index) })
+		}
+	}
 	if state, err = b.Reach(ctx, m, state); err != nil {
 		return false, err
 	}
