@@ -51,6 +51,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 		for _, i := range wanted {
 			owed = append(owed, changes[i].event(m.PrevKV, &loader))
 		}
+		loader.gaps.fill(g.helpersMax)
 		return owed
 	}
 	g.next = record.Revision

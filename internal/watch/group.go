@@ -30,6 +30,7 @@ type group struct {
 	// planBytesMax, if not 0, ends a plan with the record that takes its events past that.
 	planBytesMax int64
 	runBytes     int64 // see Options.runBytes
+	helpersMax   int   // goroutines that may help to unpack a plan's values
 	history      *history.History
 	shared       *sharedEvents
 
@@ -155,7 +156,8 @@ func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
 	g.matching.RLock()
 	defer g.matching.RUnlock()
 	p.records, p.added, p.compacted, p.count, p.bytes, p.oversize = records, g.added, compacted, 0, 0, false
-	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax}
+	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax, gaps: p.loader.gaps}
+	defer p.loader.gaps.fill(g.helpersMax)
 	for n, record := range records {
 		debts := len(p.debts)
 		if !g.matchRecord(p, record) {

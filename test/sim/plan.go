@@ -65,6 +65,7 @@ type plan struct {
 	keyCount     int
 	hotShare     float64 // of the writes go to the first two keys, once most keys exist
 	valueBytes   int
+	packs        bool    // half of the values shrink a little, and are mostly sent packed
 	deleteShare  float64 // of the writes
 	grantsLeases bool    // and attaches keys to them, and revokes some
 
@@ -120,7 +121,7 @@ func drawPlan(d dice) plan {
 	p.datagrams = d.chance(0.5)
 	p.encoded = d.chance(0.2)
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
-	p.valueBytes = pick(d, 8, 8, 300, 300, 3<<10)
+	p.valueBytes, p.packs = pick(d, 8, 8, 300, 300, 3<<10), true
 	p.keyCount = pick(d, 6, 6, 24)
 	p.deleteShare = pick(d, 0, 0.1, 0.4)
 	p.grantsLeases = d.chance(0.4)

@@ -88,7 +88,10 @@ func (p *process) Load(versions []*entry.KeyValue, done func(error)) {
 		if p.sleep(p.ctx, max(0, w.loadsHang-w.now)+p.node.luck.values.about(w.loadTime)) != nil || p.node.luck.values.chance(w.failedLoadShare) {
 			return nil, errLoadFailed
 		}
-		return nil, p.loadValues(p.ctx, versions)
+		if err := p.loadValues(p.ctx, versions); err != nil {
+			return nil, err
+		}
+		return nil, store.Unpack(versions)
 	})
 }
 

@@ -117,6 +117,9 @@ func (w *world) begin(x *write, withID bool) *write {
 	if x.puts != nil {
 		if !x.puts.IgnoreValue {
 			x.puts.Value = numberedValue(x.number, w.valueBytes)
+			if n := len(x.puts.Value); w.packs && n >= entry.PackedBytesMin && x.number%2 == 0 {
+				clear(x.puts.Value[n-n/8:])
+			}
 		}
 		txn.Success = append(txn.Success, store.Put(x.puts).Txn.Success...)
 	}
@@ -219,6 +222,9 @@ func (p *process) write(x *write, timeout time.Duration) {
 	d := w.next()
 	if x.inDoubt && d.chance(0.5) {
 		proposal.Command = store.Command{Kind: store.KindFence}
+	}
+	if w.packs && (x.number%4 == 0 || !x.inDoubt) { // so the copies of one write may differ
+		proposal.Command = proposal.Command.Packed(new([]byte))
 	}
 	p.submit(replica.NewWrite(proposal), timeout, func(v store.Result, err error) {
 		switch {

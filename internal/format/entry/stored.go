@@ -32,21 +32,26 @@ const (
 	savedShareMin = 16
 )
 
+// ErrBadFrame says that a stored value does not unpack to the bytes that it is named by.
+var ErrBadFrame = fmt.Errorf("%w: a packed value does not give its plain bytes", codec.ErrCorrupt)
+
+// NameOf returns as much of a large value's ValueID as its bytes settle.
+func NameOf(plain []byte) ValueID { return ValueAt(0, plain).name() }
+
+// Value returns the value that id names. The caller has checked stored against it.
+func (id ValueID) Value(stored []byte) Value {
+	return Value{bytes: stored, size: id.Size, ordinal: id.Ordinal, sum: id.Sum}
+}
+
 // AppendPacked appends the stored form of a value, packed with zstd if that is worth it.
-func AppendPacked(b, plain []byte) []byte {
-	b, _ = AppendPackedValue(b, plain)
-	return b
+func AppendPacked(b, plain []byte) []byte { return NameOf(plain).AppendPacked(b, plain) }
+
+// AppendPacked is the function AppendPacked, for the value that id names.
+func (id ValueID) AppendPacked(b, plain []byte) []byte {
+	return appendStored(b, plain, id.Sum, codecZstd, squeeze.AppendZstd)
 }
 
-// AppendPackedValue is AppendPacked, and also returns the value, which aliases the result.
-func AppendPackedValue(b, plain []byte) ([]byte, Value) {
-	start, v := len(b), ValueAt(0, plain)
-	b = appendStored(b, plain, v.sum, codecZstd, squeeze.AppendZstd)
-	v.bytes = tail(b, len(b)-start)
-	return b, v
-}
-
-// AppendPackedLightly is AppendPacked with s2, for the value that id names. It takes a quarter of the
+// AppendPackedLightly is AppendPacked with s2. It takes a quarter of the
 // time, and leaves what values have in common for a later compression to find.
 func (id ValueID) AppendPackedLightly(b, plain []byte) []byte {
 	return appendStored(b, plain, id.Sum, codecS2, squeeze.AppendS2)
@@ -93,7 +98,7 @@ func (id ValueID) AppendPlain(b, stored []byte) ([]byte, error) {
 	b = slices.Grow(b, size)
 	plain := b[len(b) : len(b)+size : len(b)+size]
 	if !unpack(plain, stored) || !id.MatchesPlain(plain) {
-		return b, fmt.Errorf("%w: a value of %d bytes does not match its checksum once it is unpacked", codec.ErrCorrupt, size)
+		return b, ErrBadFrame
 	}
 	return b[:len(b)+size], nil
 }
@@ -178,7 +183,7 @@ func (kv *KeyValue) Unpacked(buffer []byte) (_ *KeyValue, err error) {
 
 // Packed returns kv with its value packed, if that is loaded and worth it.
 func (kv *KeyValue) Packed() *KeyValue {
-	if !kv.Value.isPlain() || kv.Value.Len() < PackedBytesMin {
+	if !kv.Value.IsPlain() || kv.Value.Len() < PackedBytesMin {
 		return kv
 	}
 	return kv.WithValue(AppendPacked(nil, kv.Value.bytes))

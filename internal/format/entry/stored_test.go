@@ -27,16 +27,14 @@ func noiseOf(size int) []byte {
 	return b
 }
 
-func nameOf(plain []byte) ValueID { return ValueAt(0, plain).name() }
-
 func formsOf(plain []byte) map[string][]byte {
-	return map[string][]byte{"plain": plain, "zstd": AppendPacked(nil, plain), "s2": nameOf(plain).AppendPackedLightly(nil, plain)}
+	return map[string][]byte{"plain": plain, "zstd": AppendPacked(nil, plain), "s2": NameOf(plain).AppendPackedLightly(nil, plain)}
 }
 
 func TestEachFormGivesTheValueBack(t *testing.T) {
 	for _, size := range []int{SmallValueBytesMax + 1, PackedBytesMin - 1, PackedBytesMin, 7000, 64 << 10, 300_000, 5 << 20} {
 		for kind, plain := range map[string][]byte{"text": textOf(size), "zeros": make([]byte, size), "noise": noiseOf(size)} {
-			id := nameOf(plain)
+			id := NameOf(plain)
 			for form, stored := range formsOf(plain) {
 				name := fmt.Sprintf("%d bytes of %s as %s", size, kind, form)
 				if want := form != "plain" && kind != "noise" && size >= PackedBytesMin; len(stored) < size != want || id.Dense(stored) != (want && form == "zstd") {
@@ -61,7 +59,7 @@ func TestEachFormGivesTheValueBack(t *testing.T) {
 
 func TestDamageIsFoundWithoutUnpacking(t *testing.T) {
 	plain := textOf(2000)
-	id := nameOf(plain)
+	id := NameOf(plain)
 	for form, stored := range formsOf(plain) {
 		for i := range stored {
 			flipped := slices.Clone(stored)
@@ -69,7 +67,7 @@ func TestDamageIsFoundWithoutUnpacking(t *testing.T) {
 				t.Fatalf("%s: damage at byte %d passes", form, i)
 			}
 		}
-		if nameOf(textOf(2001)[1:]).Matches(stored) {
+		if NameOf(textOf(2001)[1:]).Matches(stored) {
 			t.Errorf("%s passes for another value", form)
 		}
 	}
@@ -78,7 +76,7 @@ func TestDamageIsFoundWithoutUnpacking(t *testing.T) {
 // The check passes here, as it would if a node had gone wrong before it made that.
 func FuzzABadFrameIsAnError(f *testing.F) {
 	plain := textOf(2000)
-	id := nameOf(plain)
+	id := NameOf(plain)
 	for _, other := range [][]byte{plain, textOf(1999), textOf(2001)[1:], make([]byte, 64<<20)} {
 		for _, stored := range formsOf(other) {
 			if len(stored) < len(other) {
@@ -107,7 +105,7 @@ func entryWith(values ...Value) *Entry {
 
 func TestAnEntryIsTheSameHoweverItsValuesAreStored(t *testing.T) {
 	text, noise := textOf(5000), noiseOf(3000)
-	_, packedText := AppendPackedValue(nil, text)
+	packedText := NameOf(text).Value(AppendPacked(nil, text))
 	plain, packed := entryWith(ValueOf(noise), ValueOf([]byte("small")), ValueOf(text)), entryWith(ValueOf(noise), ValueOf([]byte("small")), packedText)
 	if len(packed.Bytes()) > len(plain.Bytes())-2500 {
 		t.Errorf("the entry takes %d bytes, and %d when plain", len(packed.Bytes()), len(plain.Bytes()))

@@ -3,6 +3,7 @@ package kvwire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -28,17 +29,30 @@ func Size(kv *entry.KeyValue) int {
 		SizeInt(kv.Version) + SizeBytes(kv.Value.Len()) + SizeInt(kv.Lease)
 }
 
-// Append stops just before a value that needs loading. Protobuf lets that field come last.
+// Append stops just before a value that needs loading. Protobuf lets that field come last. The value must not be packed.
 func Append(b []byte, kv *entry.KeyValue) []byte {
+	b, gap := AppendWithGap(b, kv)
+	if gap != nil {
+		panic("kvwire: a value is encoded without being unpacked")
+	}
+	return b
+}
+
+// AppendWithGap is Append that leaves a gap for a packed value, which the caller must fill.
+func AppendWithGap(b []byte, kv *entry.KeyValue) (_, gap []byte) {
 	b = append(AppendLength(b, kvKey, len(kv.Key)), kv.Key...)
 	b = AppendInt(b, kvCreateRevision, kv.CreateRevision)
 	b = AppendInt(b, kvModRevision, kv.ModRevision)
 	b = AppendInt(b, kvVersion, kv.Version)
 	if kv.NeedsLoading() {
-		return AppendLength(AppendInt(b, kvLease, kv.Lease), kvValue, kv.Value.Len())
+		return AppendLength(AppendInt(b, kvLease, kv.Lease), kvValue, kv.Value.Len()), nil
 	}
-	b = append(AppendLength(b, kvValue, kv.Value.Len()), kv.Value.Bytes()...)
-	return AppendInt(b, kvLease, kv.Lease)
+	if b = AppendLength(b, kvValue, kv.Value.Len()); !kv.Value.Packed() {
+		return AppendInt(append(b, kv.Value.Stored()...), kvLease, kv.Lease), nil
+	}
+	start, end := len(b), len(b)+kv.Value.Len()
+	b = AppendInt(slices.Grow(b, kv.Value.Len())[:end], kvLease, kv.Lease)
+	return b, b[start:end:end]
 }
 
 // RevisionBytes is what AppendRevision appends.

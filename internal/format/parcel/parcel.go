@@ -37,6 +37,12 @@ type Parcel struct {
 	packed  []byte
 }
 
+// A Part is a slice of a frame.
+type Part struct {
+	Bytes []byte
+	Dense bool // it is compressed already
+}
+
 // New returns a parcel that keeps frames.
 func New(frames [][]byte) *Parcel {
 	p := &Parcel{Frames: frames}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -32,8 +33,8 @@ const (
 	kindEnd
 )
 
-// kindHasRevision is added to KindTxn on the wire if a Revision follows.
-const kindHasRevision = 0x80
+// These are added to KindTxn on the wire if a Revision follows, and if the length of the plain transaction does.
+const kindHasRevision, kindPacked = 0x80, 0x40
 
 // A Command is a request that only the leader can decide.
 //
@@ -53,6 +54,8 @@ type Command struct {
 	Import   *Import
 
 	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
+	// plainBytes is 0 unless Txn's values are packed (see packed.go), and is then what TxnBytes was before.
+	plainBytes int
 }
 
 // A Renewal is one caller's part of a KindRenew.
@@ -80,7 +83,7 @@ func (c Command) Idempotent() bool {
 	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens || c.Kind == KindJump || c.Kind == KindImport
 }
 
-// Size returns a close upper bound on the length of c's encoding.
+// Size returns a close upper bound on the length of c's encoding, with plain values.
 func (c Command) Size() int {
 	if c.Kind == KindImport {
 		_, bytes := c.Import.weigh()
@@ -92,8 +95,11 @@ func (c Command) Size() int {
 	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + c.TxnBytes()
 }
 
-// TxnBytes returns the length of the transaction's encoding.
+// TxnBytes returns the length of the transaction's encoding, as its client sent it. Limits count that.
 func (c *Command) TxnBytes() int {
+	if c.isPacked() {
+		return c.plainBytes
+	}
 	if c.encoded != nil {
 		return len(c.encoded)
 	}
@@ -102,9 +108,12 @@ func (c *Command) TxnBytes() int {
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
 func (c Command) Append(b []byte) []byte {
-	if b = append(b, byte(c.Kind)); c.Kind == KindTxn && c.Revision != 0 {
-		b[len(b)-1] |= kindHasRevision
+	hasRevision := c.Kind == KindTxn && c.Revision != 0
+	if b = append(b, byte(c.Kind)|flag(hasRevision, kindHasRevision)|flag(c.isPacked(), kindPacked)); hasRevision {
 		b = appendInt(b, c.Revision)
+	}
+	if c.isPacked() {
+		b = binary.AppendUvarint(b, uint64(c.plainBytes))
 	}
 	if c.encoded != nil {
 		return append(b, c.encoded...)
@@ -141,14 +150,24 @@ func (c Command) Append(b []byte) []byte {
 func DecodeCommand(b []byte) (Command, error) {
 	r := codec.NewReader(b)
 	c := Command{Kind: Kind(r.Byte())}
-	if c.Kind == KindTxn|kindHasRevision {
-		c.Kind, c.Revision = KindTxn, readInt(&r)
+	if flags := c.Kind & (kindHasRevision | kindPacked); c.Kind&^flags == KindTxn {
+		if c.Kind = KindTxn; flags&kindHasRevision != 0 {
+			c.Revision = readInt(&r)
+		}
+		if flags&kindPacked != 0 {
+			size := r.Uvarint()
+			if c.plainBytes = int(size); size == 0 || size > math.MaxInt32 {
+				r.Fail("a transaction of impossible length")
+			}
+		}
 	}
 	switch {
 	case c.Kind == KindTxn:
 		decoded, ok := decodeAnyTxn(r.Take(r.Len()))
 		if c.Txn, c.encoded = decoded.Txn, decoded.encoded; !ok {
 			r.Fail("bad transaction")
+		} else if c.isPacked() && !c.packedValuesAreSound() {
+			r.Fail("a packed value does not match its name")
 		}
 	case c.Kind == KindAuth:
 		c.Auth = auth.ReadChange(&r)

@@ -160,7 +160,7 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 	switch c.Kind {
 	case KindTxn:
 		if !s.overtakes(c) {
-			changes, v.Succeeded, v.Refusal = s.transact(quota, c.Txn, operands)
+			changes, v.Succeeded, v.Refusal = s.transact(quota, c, operands)
 		} else if len(c.Txn.Compare) == 0 {
 			v.Refusal = Overtaken
 		}

@@ -19,6 +19,7 @@ type pendingTxn struct {
 	operands interface {
 		One(*entry.KeyValue) (*entry.KeyValue, error)
 	}
+	packed  bool            // its puts are those of a packed command
 	found   *entry.KeyValue // the last that original returned: a compare-and-set asks twice
 	changes []entry.KeyValue
 	size    entrySize
@@ -155,7 +156,7 @@ func (d *pendingTxn) put(r *pb.PutRequest) (*entry.KeyValue, error) {
 	if err != nil {
 		return nil, err
 	}
-	kv := entry.KeyValue{Key: r.Key, Value: entry.ValueOf(r.Value), Lease: r.Lease, CreateRevision: d.base.Revision() + 1, Version: 1}
+	kv := entry.KeyValue{Key: r.Key, Value: valueOfPut(r, d.packed), Lease: r.Lease, CreateRevision: d.base.Revision() + 1, Version: 1}
 	if previous != nil {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
 	} else if r.IgnoreValue || r.IgnoreLease {

@@ -26,7 +26,7 @@ func Unpack(kvs []*entry.KeyValue) error {
 
 // One returns kv, which may be nil, with its value.
 func (load Loader) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
-	if kv == nil || kv.Value.Loaded() && !kv.Value.Packed() {
+	if kv == nil || kv.Value.IsPlain() {
 		return kv, nil
 	}
 	kvs := []*entry.KeyValue{kv}
@@ -37,6 +37,9 @@ func (load Loader) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
 // OperandBytesMax bounds the large values that one transaction compares or puts
 // again. The leader holds them all in memory while it decides.
 const OperandBytesMax = 64 << 20
+
+// unpackedBytesMax is how much a decision unpacks, beyond its first value: about a millisecond's work. It leaves the rest to a Loader.
+const unpackedBytesMax = 1 << 20
 
 // Operands are the large values that one command compares, or puts again for
 // ignore_value. Most commands have none. The zero value knows no value.
@@ -56,11 +59,12 @@ type Operands struct {
 
 	known    map[entry.ValueID]operand
 	bytes    int64 // of those that the decision has used
+	unpacked int64 // of those
 	anyLacks bool
 }
 
 type operand struct {
-	value []byte // nil if it is missing
+	value []byte // in either form, or nil if it is missing
 	used  bool
 }
 
@@ -77,9 +81,9 @@ func (o *Operands) Reset() { *o = Operands{Find: o.Find} }
 
 // begin readies o for a decision.
 func (o *Operands) begin() {
-	o.Needed, o.known, o.bytes, o.anyLacks = nil, nil, 0, false
+	o.Needed, o.known, o.bytes, o.unpacked, o.anyLacks = nil, nil, 0, 0, false
 	for _, kv := range o.Loaded {
-		o.note(kv.ValueID(), operand{value: kv.Value.Bytes()})
+		o.note(kv.ValueID(), operand{value: kv.Value.Stored()})
 	}
 }
 
@@ -90,10 +94,10 @@ func (o *Operands) note(id entry.ValueID, op operand) {
 	o.known[id] = op
 }
 
-// One returns kv with its value, or as it is if that is missing. The decision then
+// One returns kv with its plain value, or without one if that is missing. The decision then
 // goes on as if each such compare held, to find all that it needs in few attempts.
 func (o *Operands) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
-	if !kv.NeedsLoading() {
+	if kv == nil || kv.Value.IsPlain() {
 		return kv, nil
 	}
 	id := kv.ValueID()
@@ -103,28 +107,45 @@ func (o *Operands) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
 		if o.bytes += int64(id.Size); o.bytes > OperandBytesMax {
 			return nil, TooLarge
 		}
-		if value, found := o.find(id); found {
-			op.value = value
+		if op.value == nil {
+			op.value = o.find(kv)
 		}
-		op.used = true
+		op.value, op.used = o.unpack(id, op.value), true
 		o.note(id, op)
 	}
-	if op.value == nil {
-		o.anyLacks = true
-	} else {
-		kv = kv.WithValue(op.value)
-	}
 	if first {
-		o.Needed = append(o.Needed, kv)
+		o.Needed = append(o.Needed, kv.WithValue(op.value))
 	}
-	return kv, nil
+	if len(op.value) != int(id.Size) {
+		o.anyLacks = true
+		return kv.WithValue(nil), nil
+	}
+	return kv.WithValue(op.value), nil
 }
 
-func (o *Operands) find(id entry.ValueID) ([]byte, bool) {
-	if o.Find == nil {
-		return nil, false
+// unpack returns a value's plain bytes if it can afford to, and otherwise stored.
+func (o *Operands) unpack(id entry.ValueID, stored []byte) []byte {
+	if stored == nil || len(stored) == int(id.Size) || o.unpacked >= unpackedBytesMax {
+		return stored
 	}
-	return o.Find(id)
+	o.unpacked += int64(id.Size)
+	if plain, err := id.AppendPlain(nil, stored); err == nil {
+		return plain
+	}
+	return stored // and the Loader will say what is wrong
+}
+
+// find returns kv's stored bytes, or nil.
+func (o *Operands) find(kv *entry.KeyValue) []byte {
+	if kv.Value.Loaded() {
+		return kv.Value.Stored()
+	}
+	if o.Find != nil {
+		if value, found := o.Find(kv.ValueID()); found {
+			return value
+		}
+	}
+	return nil
 }
 
 // UnloadedBytes returns the size of the values that a Loader would add to kvs.

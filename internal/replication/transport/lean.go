@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -18,12 +19,17 @@ import (
 // what the peer has (see ledger.go), and the rest goes on a zstd stream that runs through all the
 // connection's lean batches. See journal/690-bytes-between-zones.md.
 //
-//	uvarint  the length of what follows once it is decompressed, or 0 if it is not compressed
+//	uvarint  twice the length of the body once it is decompressed, or 0 if it is not compressed; plus 1 if there are dense bytes
+//	bytes    those, behind their length: parts that are compressed already, end to end
+//
+// The body follows:
+//
 //	uvarint  the number of the first frame that is kept
 //	uvarint  how many frames, and for each:
 //	           uvarint  twice its length, plus 1 if it is kept
 //	           bytes    behind their length; then, until the frame is whole:
-//	             a quote: a varint that is added to the last quote's number, and as uvarints an offset and a length
+//	             uvarint  twice the length of a part, plus 1 if it is the next of the dense bytes
+//	             or else a quote: a varint that is added to the last quote's number, and an offset as a uvarint
 //	             bytes    behind their length
 //	uvarint  the least number that may be quoted from now on
 
@@ -34,6 +40,10 @@ const (
 	leanBytesMax = 4 << 20
 	// quoteBytesMin is the least that is worth a search.
 	quoteBytesMin = 32
+	// denseBytesMin is the least that is worth keeping from zstd.
+	denseBytesMin = 128
+	// denseFrameBytesMin is the least frame that is searched for such parts.
+	denseFrameBytesMin = 512
 	// zstdBytesMin is the least that is worth a block.
 	zstdBytesMin = 160
 	// zstdWindowBytes is how far back the stream refers.
@@ -42,23 +52,35 @@ const (
 	// of that. The others go as usual, so a stream that needs the speed has it.
 	leanShare = 2
 	leanBurst = 40 * time.Millisecond
-	// A stream that carries over floodRate bytes a second would use all that share, and its writes would queue for zstd.
-	// So none of its batches is lean, once it is floodBytes ahead of that rate. See journal/981-zstd-on-a-busy-stream.md.
-	floodRate  = 32 << 20
-	floodBytes = 4 << 20
+	// zstd's time goes with the bytes that it saves. A stream on which it would save over floodRate a second would use all that share, and its
+	// writes would queue. So once it is floodBytes ahead of that rate, only one batch in each probeInterval is lean. Packed values count
+	// for nothing, so it takes small values, or ones that were left to their neighbours. See journal/981-zstd-on-a-busy-stream.md.
+	floodRate     = 24 << 20
+	floodBytes    = 3 << 20
+	probeInterval = 100 * time.Millisecond
 )
 
 // A floodGauge is a leaky bucket, which tells a lasting flood from a burst.
 type floodGauge struct {
 	level float64 // in bytes, at most twice floodBytes so that it soon falls
 	at    time.Time
+
+	// These are of the lean batches, the sums mostly of the last few.
+	bytes, saved float64
+	notedAt      time.Time
 }
 
-// add counts a batch, and reports whether the stream was flooded before it.
-func (g *floodGauge) add(now time.Time, bytes int) (flooded bool) {
+// admits counts a batch, and reports whether it may be lean.
+func (g *floodGauge) admits(now time.Time, bytes int) bool {
 	before := max(0, g.level-floodRate*now.Sub(g.at).Seconds())
-	g.level, g.at = min(before+float64(bytes), 2*floodBytes), now
-	return before > floodBytes
+	g.level, g.at = min(before+float64(bytes)*g.saved/max(g.bytes, 1), 2*floodBytes), now
+	return before <= floodBytes || now.Sub(g.notedAt) >= probeInterval && bytes <= packedBytesMax
+}
+
+// note takes in what zstd has saved of a lean batch.
+func (g *floodGauge) note(now time.Time, bytes, saved int) {
+	const decay = 7.0 / 8
+	g.bytes, g.saved, g.notedAt = g.bytes*decay+float64(bytes), g.saved*decay+float64(max(saved, 0)), now
 }
 
 // A leanWriter encodes one stream's lean batches.
@@ -71,6 +93,7 @@ type leanWriter struct {
 
 	zstd   *zstd.Encoder // writes to record; nil until it is needed
 	plain  []byte
+	dense  []byte
 	record bytes.Buffer
 }
 
@@ -88,8 +111,8 @@ func (w *leanWriter) encode(b *Batch) []byte {
 	if !heartbeat && (!b.Lean || b.cost < leanBytesMin || b.cost > leanBytesMax) {
 		return nil
 	}
-	if heartbeat && cap(w.plain) > 4*packedBytesMax { // a burst must not hold memory for ever
-		w.plain, w.record = nil, bytes.Buffer{}
+	if heartbeat && cap(w.plain)+cap(w.dense) > 4*packedBytesMax { // a burst must not hold memory for ever
+		w.plain, w.dense, w.record = nil, nil, bytes.Buffer{}
 	}
 	now := time.Now()
 	if heartbeat && w.ledger.leastQuotable(now) == w.told || !heartbeat && !w.hasTime(now, b) {
@@ -99,6 +122,7 @@ func (w *leanWriter) encode(b *Batch) []byte {
 
 	number, quotable := w.ledger.nextKept(), b.quotable
 	w.plain = binary.AppendUvarint(binary.AppendUvarint(w.plain[:0], number), uint64(len(b.Frames)))
+	w.dense = w.dense[:0]
 	quoting, lastQuoted := w.ledger.holdsAny(), uint64(0)
 	for i, frame := range b.Frames {
 		word := uint64(len(frame)) << 1
@@ -108,42 +132,51 @@ func (w *leanWriter) encode(b *Batch) []byte {
 			}
 		}
 		w.plain = binary.AppendUvarint(w.plain, word)
-		if quoting {
-			frame = w.appendQuotes(frame, &lastQuoted)
+		if quoting || len(frame) >= denseFrameBytesMin && w.find != nil {
+			frame = w.appendParts(frame, &lastQuoted)
 		}
 		w.plain = codec.AppendBytes(w.plain, frame)
 	}
 	w.told = w.ledger.leastQuotable(now)
 	w.plain = binary.AppendUvarint(w.plain, w.told)
-	return w.compress()
+	record := w.compress()
+	w.flood.note(now, b.cost, len(w.plain)+len(w.dense)-len(record))
+	return record
 }
 
 // hasTime counts b, and reports whether the stream can afford to make it lean.
 func (w *leanWriter) hasTime(now time.Time, b *Batch) bool {
-	return !w.flood.add(now, b.cost) && w.pace.allows(now, leanBurst)
+	return w.flood.admits(now, b.cost) && w.pace.allows(now, leanBurst)
 }
 
-// appendQuotes appends frame through the last part that the peer has, and returns the rest.
-func (w *leanWriter) appendQuotes(frame []byte, lastQuoted *uint64) (rest []byte) {
+// appendParts appends frame through its last part that the peer has, or that is dense, and returns the rest.
+func (w *leanWriter) appendParts(frame []byte, lastQuoted *uint64) (rest []byte) {
 	subject, parts := w.find(frame)
 	number, source := w.ledger.take(subject)
 	// Each search goes on from the last, and the first that fails is the last, so that the time is linear.
 	searched := 0
 	for _, part := range parts {
-		if len(part) < quoteBytesMin {
+		n, offset := len(part.Bytes), -1
+		if n >= quoteBytesMin {
+			if offset = bytes.Index(source[searched:], part.Bytes); offset < 0 {
+				searched = len(source)
+			}
+		}
+		if offset < 0 && (!part.Dense || n < denseBytesMin) {
 			continue
 		}
-		offset := bytes.Index(source[searched:], part)
-		if offset < 0 {
-			break
-		}
-		at := bytes.Index(frame, part)
+		at := bytes.Index(frame, part.Bytes)
 		if at < 0 {
 			break
 		}
-		w.plain = binary.AppendVarint(codec.AppendBytes(w.plain, frame[:at]), int64(number-*lastQuoted))
-		w.plain = binary.AppendUvarint(binary.AppendUvarint(w.plain, uint64(searched+offset)), uint64(len(part)))
-		frame, searched, *lastQuoted = frame[at+len(part):], searched+offset+len(part), number
+		w.plain, frame = codec.AppendBytes(w.plain, frame[:at]), frame[at+n:]
+		if offset < 0 {
+			w.plain, w.dense = binary.AppendUvarint(w.plain, uint64(n)<<1|1), append(w.dense, part.Bytes...)
+			continue
+		}
+		w.plain = binary.AppendVarint(binary.AppendUvarint(w.plain, uint64(n)<<1), int64(number-*lastQuoted))
+		w.plain = binary.AppendUvarint(w.plain, uint64(searched+offset))
+		searched, *lastQuoted = searched+offset+n, number
 	}
 	return frame
 }
@@ -151,8 +184,15 @@ func (w *leanWriter) appendQuotes(frame []byte, lastQuoted *uint64) (rest []byte
 // compress cannot fail: the options are constants, and it writes to memory.
 func (w *leanWriter) compress() []byte {
 	w.record.Reset()
+	word := uint64(min(len(w.dense), 1))
+	if len(w.plain) >= zstdBytesMin {
+		word |= uint64(len(w.plain)) << 1
+	}
+	if w.record.Write(binary.AppendUvarint(w.record.AvailableBuffer(), word)); len(w.dense) > 0 {
+		w.record.Write(binary.AppendUvarint(w.record.AvailableBuffer(), uint64(len(w.dense))))
+		w.record.Write(w.dense)
+	}
 	if len(w.plain) < zstdBytesMin {
-		w.record.WriteByte(0)
 		w.record.Write(w.plain)
 		return w.record.Bytes()
 	}
@@ -160,7 +200,6 @@ func (w *leanWriter) compress() []byte {
 		w.zstd, _ = zstd.NewWriter(&w.record, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 			zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false))
 	}
-	w.record.Write(binary.AppendUvarint(w.record.AvailableBuffer(), uint64(len(w.plain))))
 	_, _ = w.zstd.Write(w.plain)
 	_ = w.zstd.Flush()
 	return w.record.Bytes()
@@ -176,7 +215,7 @@ type leanReader struct {
 
 // decode adds a lean batch's frames to b.
 func (d *leanReader) decode(b *Batch, record []byte) error {
-	plain, err := d.decompress(record)
+	plain, dense, err := d.decompress(record)
 	if err != nil {
 		return fmt.Errorf("%w: a lean batch: %v", codec.ErrCorrupt, err)
 	}
@@ -187,7 +226,7 @@ func (d *leanReader) decode(b *Batch, record []byte) error {
 		if word>>1 > leanBytesMax || b.cost+parcel.FrameCostBytes+int(word>>1) > leanBytesMax {
 			return fmt.Errorf("%w: a lean batch is too long", codec.ErrCorrupt)
 		}
-		frame := d.readFrame(&r, int(word>>1), &quoted)
+		frame := d.readFrame(&r, &dense, int(word>>1), &quoted)
 		if r.Err() != nil {
 			break
 		}
@@ -197,24 +236,34 @@ func (d *leanReader) decode(b *Batch, record []byte) error {
 		}
 	}
 	quotable := r.Uvarint()
-	if err := r.Finish(); err != nil {
+	if err := cmp.Or(r.Finish(), dense.Finish()); err != nil {
 		return fmt.Errorf("a lean batch: %w", err)
 	}
 	d.ledger.settle(number, quotable)
 	return nil
 }
 
-func (d *leanReader) readFrame(r *codec.Reader, length int, quoted *uint64) []byte {
+func (d *leanReader) readFrame(r, dense *codec.Reader, length int, quoted *uint64) []byte {
 	start := r.Bytes()
 	if len(start) == length {
 		return bytes.Clone(start) // whose memory need not be cleared first
 	}
 	frame := append(make([]byte, 0, length), start...)
 	for len(frame) < length && r.Err() == nil {
+		word := r.Uvarint()
+		n := word >> 1
+		if n == 0 || n > uint64(length-len(frame)) || word&1 != 0 && n > uint64(dense.Len()) {
+			r.Fail("a part of impossible length")
+			return nil
+		}
+		if word&1 != 0 {
+			frame = append(append(frame, dense.Take(int(n))...), r.Bytes()...)
+			continue
+		}
 		zigzag := r.Uvarint()
 		*quoted += zigzag>>1 ^ -(zigzag & 1)
-		source, offset, n := d.ledger.quoted(*quoted), r.Uvarint(), r.Uvarint()
-		if n == 0 || offset > uint64(len(source)) || n > uint64(len(source))-offset {
+		source, offset := d.ledger.quoted(*quoted), r.Uvarint()
+		if offset > uint64(len(source)) || n > uint64(len(source))-offset {
 			r.Fail("a quote of what was not kept")
 			return nil
 		}
@@ -226,20 +275,24 @@ func (d *leanReader) readFrame(r *codec.Reader, length int, quoted *uint64) []by
 	return frame
 }
 
-func (d *leanReader) decompress(record []byte) (plain []byte, err error) {
+func (d *leanReader) decompress(record []byte) (plain []byte, dense codec.Reader, err error) {
 	r := codec.NewReader(record)
-	length := r.Uvarint()
+	word := r.Uvarint()
+	length := word >> 1
+	if word&1 != 0 {
+		dense = codec.NewReader(r.Bytes())
+	}
 	switch record = r.Take(r.Len()); {
 	case r.Err() != nil || length == 0:
-		return record, r.Err()
+		return record, dense, r.Err()
 	case length > 2*leanBytesMax:
-		return nil, fmt.Errorf("it has %d bytes", length)
+		return nil, dense, fmt.Errorf("it has %d bytes", length)
 	}
 	d.blocks.Reset(record)
 	if d.zstd == nil {
 		// With no concurrency it has no goroutine, and reads no further than it must.
 		if d.zstd, err = zstd.NewReader(&d.blocks, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes)); err != nil {
-			return nil, err
+			return nil, dense, err
 		}
 	}
 	plain = slices.Grow(d.plain[:0], int(length))[:length]
@@ -247,5 +300,5 @@ func (d *leanReader) decompress(record []byte) (plain []byte, err error) {
 		d.plain = plain
 	}
 	_, err = io.ReadFull(d.zstd, plain)
-	return plain, err
+	return plain, dense, err
 }

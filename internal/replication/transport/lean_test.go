@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 // In these tests a frame is a subject, a value, and a byte more.
@@ -28,12 +29,12 @@ func testQuoting(bytesMax int64) Quoting {
 		return binary.LittleEndian.Uint64(frame)
 	}
 	return Quoting{BytesMax: bytesMax, Subject: subject, NewFinder: func() Finder {
-		return func(frame []byte) (uint64, [][]byte) {
+		return func(frame []byte) (uint64, []parcel.Part) {
 			if len(frame) <= 8 {
 				return 0, nil
 			}
 			value := frame[8 : len(frame)-1]
-			return subject(frame), [][]byte{value[:len(value)/2], value[len(value)/2:]}
+			return subject(frame), []parcel.Part{{Bytes: value[:len(value)/2]}, {Bytes: value[len(value)/2:], Dense: len(value)%2 == 1}}
 		}
 	}}
 }
@@ -170,8 +171,12 @@ func TestOnlyALastingFloodKeepsAStreamFromBeingLean(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newLeanEnd(0).writer
 		// leanOf sends so many bytes a second for half a second, and returns how many of the 500 batches were lean.
-		leanOf := func(rate int) (lean int) {
-			b := batchOf(make([]byte, rate/1000))
+		leanOf := func(rate int, dense bool) (lean int) {
+			frame := make([]byte, rate/1000&^1+1)
+			if dense {
+				frame = about(0, incompressible(rand.New(rand.NewPCG(1, 2)), len(frame)), 0)
+			}
+			b := batchOf(frame)
 			b.Lean = true
 			for range 500 {
 				if time.Sleep(time.Millisecond); w.encode(b) != nil {
@@ -180,16 +185,27 @@ func TestOnlyALastingFloodKeepsAStreamFromBeingLean(t *testing.T) {
 			}
 			return lean
 		}
-		if lean := leanOf(floodRate * 9 / 10); lean != 500 {
+		if lean := leanOf(floodRate*9/10, false); lean != 500 {
 			t.Errorf("just below the rate of a flood, %d batches were lean", lean)
 		}
-		if lean := leanOf(4 * floodRate); lean < 10 || lean > 50 {
+		if lean := leanOf(4*floodRate, false); lean < 10 || lean > 50 {
 			t.Errorf("in a flood, %d batches were lean; want only its first", lean)
 		}
-		if lean := leanOf(floodRate / 4); lean < 300 {
+		if lean := leanOf(floodRate/4, false); lean < 300 {
 			t.Errorf("after the flood, only %d batches were lean", lean)
 		}
+		if leanOf(8*floodRate, true); leanOf(8*floodRate, true) != 500 {
+			t.Error("a flood of values that are packed already keeps batches from being lean")
+		}
 	})
+}
+
+func TestADensePartGoesPastZstd(t *testing.T) {
+	from, to := newLeanEnd(0), newLeanEnd(0)
+	if sent := from.send(about(1, make([]byte, 10_001), 'a'), false); sent < 5001 || sent > 5100 {
+		t.Errorf("a frame of zeros, half of which are said to be dense, takes %d bytes", sent)
+	}
+	from.deliver(t, to, 1)
 }
 
 func TestAValueDoesNotGoBackOverTheWire(t *testing.T) {
@@ -223,6 +239,7 @@ func FuzzLeanBatch(f *testing.F) {
 	peer.ledger.hold(0, kept, time.Now())
 	peer.send(about(1, value, 'a'), false)
 	peer.send(kept, true)
+	peer.send(about(2, value[1:], 'a'), false)
 	for _, sent := range peer.inFlight {
 		f.Add(sent.record)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/deque"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 // A node need not send a peer bytes that the peer has sent it. It can quote them: say which frame had them, and where.
@@ -26,9 +27,9 @@ type Quoting struct {
 	NewFinder func() Finder
 }
 
-// A Finder returns the subject of the frame that this one may quote, or 0, and the parts that may be from there. They
-// are slices of frame, and are good until the next call.
-type Finder func(frame []byte) (subject uint64, parts [][]byte)
+// A Finder returns the subject of the frame that this one may quote, or 0, and the parts that may be from there or are dense.
+// They are in order, and are good until the next call.
+type Finder func(frame []byte) (subject uint64, parts []parcel.Part)
 
 // quotableTime is how long a peer's frame is held if nothing quotes it.
 const quotableTime = 2 * time.Second

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
@@ -36,30 +37,50 @@ func Subject(frame []byte) uint64 {
 	return subjectOf(id)
 }
 
-// A ValueFinder looks into frames that may be entries. The zero one is ready.
+// A ValueFinder looks into frames that may be entries or requests. The zero one is ready.
 type ValueFinder struct {
 	entry  entry.Entry
-	values [][]byte
+	values []parcel.Part
 }
 
 // Find returns the Subject of the request that an entry decides, and its values in the order in which
-// they lie in the frame. The next call reuses the list. For any other frame it returns 0.
-func (f *ValueFinder) Find(frame []byte) (subject uint64, values [][]byte) {
+// they lie in the frame. The next call reuses the list. For any other frame it returns 0, and the packed values if it is a request.
+func (f *ValueFinder) Find(frame []byte) (subject uint64, values []parcel.Part) {
+	clear(f.values)
+	f.values = f.values[:0]
 	e, err := f.entry.Peek(frame)
 	if err != nil {
-		return 0, nil
+		return 0, f.findInRequest(frame)
 	}
-	id, _, ok := store.DedupRecordOf(e)
-	if !ok {
-		return 0, nil
+	if id, _, ok := store.DedupRecordOf(e); ok {
+		subject = subjectOf(id)
 	}
-	f.values = f.values[:0]
 	for _, large := range [...]bool{false, true} {
 		for i := range e.Changes {
 			if v := e.Changes[i].Value; v.Large() == large && v.Len() > 0 {
-				f.values = append(f.values, v.Stored())
+				f.values = append(f.values, parcel.Part{Bytes: v.Stored(), Dense: v.Dense()})
 			}
 		}
 	}
-	return subjectOf(id), f.values
+	return subject, f.values
 }
+
+func (f *ValueFinder) findInRequest(frame []byte) []parcel.Part {
+	c := coder{decoding: true, in: codec.NewReader(frame)}
+	if c.in.Byte() != requestType {
+		return nil
+	}
+	if c.requestHeader(new(replica.Request)); !c.present(true) {
+		return nil
+	}
+	p, err := store.DecodeProposal(c.in.Take(c.in.Len()))
+	if err != nil {
+		return nil
+	}
+	for _, value := range p.Command.AppendPackedValues(nil) {
+		f.values = append(f.values, parcel.Part{Bytes: value, Dense: true})
+	}
+	return f.values
+}
+
+var requestType = Encode(new(replica.Request))[0][0]

@@ -38,7 +38,7 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 			continue
 		}
 		if rpc.Method() != pb.KV_Range_FullMethodName {
-			if w := s.beginWrite(ctx, rpc, now); w != nil {
+			if w := s.beginWrite(ctx, rpc, now); w != nil && !s.packAndStart(&w.trip) {
 				trips = append(trips, &w.call)
 			}
 		} else if r := s.beginRead(rpc, now); r != nil && r.over.Load() {

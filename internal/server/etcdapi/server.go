@@ -90,6 +90,7 @@ type Server struct {
 
 	health  *health.Server
 	renewer renewer
+	packer  packer
 	tokens  *tokens
 	stale   atomic.Bool // see checkFreshness
 	// stalled is closed, and replaced, each time that checkBackend finds the node stuck.

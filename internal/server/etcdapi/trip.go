@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,8 @@ type trip struct {
 	rpc          *grpcserver.Call
 	began, until time.Time
 
-	over atomic.Bool // it has a verdict, or err
+	starting sync.WaitGroup // see packAndStart
+	over     atomic.Bool    // it has a verdict, or err
 	// These are for a Backend that is no Batcher.
 	err    error
 	cancel func()
@@ -84,6 +86,9 @@ func resume(calls []*replica.Call) {
 
 // endTrip returns what Submit or Sync would have. If t is not over, its call has ended or is overdue, and it is given up.
 func (s *Server) endTrip(ctx context.Context, t *trip) (store.Result, error) {
+	if !t.over.Load() {
+		t.starting.Wait()
+	}
 	switch {
 	case t.over.Load():
 	case s.batcher == nil:

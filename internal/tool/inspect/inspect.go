@@ -236,10 +236,14 @@ func (in *Inspector) describe(kv *entry.KeyValue) string {
 	if kv.Lease != 0 {
 		text += fmt.Sprintf(", lease %x", kv.Lease)
 	}
-	if in.values {
-		text += fmt.Sprintf(": %q", kv.Value.Bytes())
+	if !in.values {
+		return text
 	}
-	return text
+	plain, err := kv.Value.Plain()
+	if err != nil {
+		return fmt.Sprintf("%s, which cannot be shown: %v", text, err)
+	}
+	return fmt.Sprintf("%s: %q", text, plain)
 }
 
 // timestamp is in the form that `cairn restore --time` takes.

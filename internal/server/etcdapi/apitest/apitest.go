@@ -80,7 +80,7 @@ func (n *Node) Submit(_ context.Context, p store.Proposal) (store.Result, error)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	state := n.History.Current()
-	v, body := n.deadlines.Decide(state, state, store.Quota{}, new(store.Operands), p, n.now)
+	v, body := n.deadlines.Decide(state, state, store.Quota{}, &store.Operands{Find: n.History.Find}, p, n.now)
 	n.commit(body)
 	n.tendDeadlines()
 	return v, nil

@@ -120,15 +120,15 @@ func (n *Node) Records() []entry.Record {
 	return n.records
 }
 
-// Loaded returns kv, which may be nil, with the value that was written. It does not ask History.
+// Loaded returns kv, which may be nil, with the plain value that was written. It does not ask History.
 func (n *Node) Loaded(kv *entry.KeyValue) *entry.KeyValue {
-	if !kv.NeedsLoading() {
+	if kv == nil || kv.Value.IsPlain() {
 		return kv
 	}
 	records := n.Records()
 	i, _ := slices.BinarySearchFunc(records, kv.ModRevision, func(r entry.Record, revision int64) int { return cmp.Compare(r.Revision, revision) })
 	value, _ := records[i].Value(kv.ValueID())
-	return kv.WithValue(value)
+	return kv.WithValue(kv.WithValue(value).Value.Bytes())
 }
 
 // Do commits a command, and returns the revision after it.
@@ -136,8 +136,11 @@ func (n *Node) Do(c store.Command) int64 {
 	return n.Propose(store.Proposal{Command: c}).RevisionAfter()
 }
 
-// Propose is Do for a command that may have an id.
+// Propose is Do for a command that may have an id. It packs the values of two revisions in three.
 func (n *Node) Propose(p store.Proposal) store.Result {
+	if n.Revision()%3 != 0 {
+		p.Command = p.Command.Packed(new([]byte))
+	}
 	verdict, body := n.state.Decide(p, entry.Stamp{})
 	if err := verdict.Err(); err != nil {
 		n.t.Fatalf("command refused: %v", err)
