@@ -92,7 +92,7 @@ func (c *Config) splitMemory() {
 
 	// To and from the bucket, and the other nodes.
 	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(64, 16*mib))
-	p.UploadBytes = share(16, 256*mib)
+	p.UploadBytes = max(share(16, 256*mib), share(32, 2048*mib))
 	p.WindowBytes = share(64, 16*mib)
 	c.budget.transferBytes = share(16, 512*mib)
 	c.budget.readAheadBytes = share(32, 480*mib)

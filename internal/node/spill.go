@@ -25,11 +25,11 @@ const (
 	spillValuesTimeout = 10 * time.Second
 )
 
-func (e *env) SpillChunk(after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
-	startRequest(e, done, func(context.Context) (head.Chunk, error) {
-		buffer := previousValues.Get().(*[]byte)
-		defer previousValues.Put(buffer)
-		return e.archive.SpillChunk(e.peers.Cluster, after, e.history.WithPrevious(records, spillValuesTimeout, buffer))
+func (e *env) SpillChunks(after entry.Position, chunks [][]entry.Record, done func([]head.Chunk, error)) {
+	startRequest(e, done, func(context.Context) ([]head.Chunk, error) {
+		return e.archive.SpillChunks(e.peers.Cluster, after, chunks, func(records []entry.Record, pack func([]entry.Record)) {
+			e.withPrevious(records, spillValuesTimeout, pack)
+		})
 	})
 }
 
@@ -37,13 +37,10 @@ func (e *env) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entry.En
 	startRequest(e, done, func(ctx context.Context) ([]*entry.Entry, error) { return e.archive.EntriesAfter(ctx, c, after) })
 }
 
-func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, done func(head.Chunk, error)) func() {
-	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
-	startRequest(e, done, func(context.Context) (head.Chunk, error) {
-		defer cancel()
-		return e.archive.PutSpilled(ctx, epoch, after, c)
+func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
+	return e.upload(epoch, built, done, func(ctx context.Context) (*archive.BuiltChunk, error) {
+		return e.archive.BuildSpilled(ctx, epoch, after, c)
 	})
-	return cancel
 }
 
 // tendSpill deletes the spilled chunks that have been flushed, and measures the room for more.
@@ -104,6 +101,9 @@ func measureRoom(spilled []head.Chunk, freeBytes int64, now time.Time) admin.Roo
 	room := admin.Room{FreeBytes: max(freeBytes, 0), Full: freeBytes <= 0}
 	for _, c := range spilled {
 		room.UsedBytes += c.Bytes
+	}
+	if len(spilled) > 0 {
+		room.Waited = max(now.Sub(time.UnixMilli(spilled[0].Wall)), time.Duration(spilled[len(spilled)-1].Wall-spilled[0].Wall)*time.Millisecond)
 	}
 	if len(spilled) < 2 {
 		return room

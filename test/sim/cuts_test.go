@@ -144,7 +144,7 @@ func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a leader gives way to nodes that cannot seal", search: "TestCutSeeds", seed: 20, edits: []edit{
 			{petition, "(len(l.head.Voters) == 0 || p.record.Closed == l.head.Voters.Sum())", "!l.quorumActiveIn(l.head.Voters)"},
-			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.headTook)", "l.now + l.Lease"}}},
+			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.uploads.HeadTook())", "l.now + l.Lease"}}},
 		mistake{name: "a leader gives way to a side that is no larger", search: "TestCutSeeds", seed: 2, edits: []edit{
 			{petition, "p.record.Side <= heard || ", ""}}},
 		mistake{name: "a side counts nodes that do not hear it", story: "TestASideIsOnly", edits: []edit{
@@ -152,7 +152,7 @@ func init() {
 		mistake{name: "any side takes a released head", story: "TestAReleasedHeadGoes", edits: []edit{
 			{leaderless, "if m.leavesHeadToSuccessor() {", "if false {"}}},
 		mistake{name: "a leader that gave way stays out for a lease", story: "TestALeaderThatGaveWayComesBackSoon", edits: []edit{
-			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.headTook)", "l.now + l.Lease"}}},
+			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.uploads.HeadTook())", "l.now + l.Lease"}}},
 		mistake{name: "half of the voters depose a leader that never heard them", story: "TestTwoHalvesOfTheVoters", edits: []edit{
 			{leaderless, " && m.heardIn == m.epoch", ""}}},
 		mistake{name: "a leader gives way to a follower that cannot read the bucket", story: "TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswer", edits: []edit{

@@ -80,7 +80,7 @@ func (p *process) guardData(epoch entry.Epoch) context.Context {
 	})
 }
 
-func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
+func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, built func(int64), done func(head.Chunk, error)) func() {
 	var replaced int64
 	for _, r := range records {
 		replaced += r.ReplacedBytes()
@@ -88,10 +88,22 @@ func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []en
 	if len(records) > 1 && replaced > p.w.config.ChunkBytes {
 		p.w.fail("the chunk after %v holds %d bytes of replaced values, and could have been cut shorter", after, replaced)
 	}
+	return p.upload(epoch, built, done, func(context.Context) (*archive.BuiltChunk, error) {
+		return p.archive.BuildChunk(p.head.Cluster, epoch, after, p.withPrevious(records)), nil
+	})
+}
+
+func (p *process) upload(epoch entry.Epoch, built func(int64), done func(head.Chunk, error), build func(context.Context) (*archive.BuiltChunk, error)) func() {
 	ctx, cancel := context.WithCancel(p.guardData(epoch))
 	ask(p, done, func() (head.Chunk, error) {
 		defer cancel()
-		return p.archive.PutChunk(ctx, p.head.Cluster, epoch, after, p.withPrevious(records))
+		b, err := build(ctx)
+		if err != nil {
+			return head.Chunk{}, err
+		}
+		bytes := b.Chunk().Bytes
+		p.do(fromBucket, func() { built(bytes) })
+		return b.Put(ctx)
 	})
 	return cancel
 }

@@ -189,10 +189,10 @@ var mistakes = []mistake{
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
 		{"replication/protocol/log.go", "l.sizeAfter(base) > size", "l.bytesAfter(base) > size"}}},
 	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/large", edits: []edit{
-		{"replication/protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
+		{"replication/upload/queue.go", "return q.inFlight == 0 || ", "return true || "}}},
 	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
-		{"replication/protocol/upload.go", "return uploading == 0 || ", "return true || "},
-		{"replication/protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
+		{"replication/upload/queue.go", "return q.inFlight == 0 || ", "return true || "},
+		{"replication/upload/window.go", "min(max(bytes, k.ChunkBytes/windowMinShare), k.WindowBytesMax)", "k.WindowBytesMax"}}},
 	{name: "a full log writes before it frees", story: "TestADiskThatTheLogFilledMends", edits: []edit{
 		{"storage/wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
 	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
@@ -421,7 +421,7 @@ var mistakes = []mistake{
 	{name: "a node without a state looks a write's keys up", story: "TestAWriteForTheLastProcessReaches", edits: []edit{
 		{"replication/replica/prefetch.go", "r.newest() != nil && ", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
-		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
+		{"replication/upload/queue.go", "u.copies == 1 && i == 0", "u.copies < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
 		{"replication/protocol/petition.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
 	{name: "a minority keeps the votes when its leader goes", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
@@ -453,7 +453,7 @@ var mistakes = []mistake{
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
 		{"replication/protocol/leaderless.go", "p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true))", "p != nil"}}},
 	{name: "copies of a chunk go on colliding", story: "TestASlowChunkGoesUpThough", edits: []edit{
-		{"replication/protocol/upload.go", " && !u.collided", ""}}},
+		{"replication/upload/queue.go", " && !u.collided", ""}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
-		{"replication/protocol/stepdown.go", "l.cancelUploads()", ""}}},
+		{"replication/protocol/stepdown.go", "l.uploads.Cancel()", ""}}},
 }

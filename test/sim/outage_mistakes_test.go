@@ -11,8 +11,6 @@ var outageMistakes = []mistake{
 		{"replication/protocol/outage.go", " || l.renewedAt() < l.outage.gapAt", ""}}},
 	{name: "a pause between a bid and its win is no gap", story: "TestAWinnerThatSleptForALease", edits: []edit{
 		{"replication/protocol/lead.go", "l.outage.quorumAt = leaseStart", "l.outage.quorumAt = m.now"}}},
-	{name: "uploads keep spilled records in memory", story: "TestUploadsThatHangDoNotKeepSpilledRecords", edits: []edit{
-		{"replication/protocol/flush.go", "l.releaseUploads()", ""}}},
 	{name: "the outage lease needs no quorum", story: "TestKeyLeasesStandStillInAnOutage", edits: []edit{
 		{"replication/protocol/outage.go", " && l.quorumActive() }", " }"}}},
 	{name: "the outage lease covers uploads", story: "TestALongBacklogWaitsOnTheDisks/refusing", edits: []edit{
@@ -32,7 +30,7 @@ var outageMistakes = []mistake{
 	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
 		{"replication/protocol/outage.go", "return 10", "return 3"}}},
 	{name: "a voter is dropped in an outage, before the lease lapses", story: "TestAFollowerThatStallsAsAnOutageBegins", edits: []edit{
-		{"replication/protocol/outage.go", "l.uploads[0].failures > 1", "false"}, noRehearsal}},
+		{"replication/protocol/outage.go", "l.uploads.Oldest().Failures > 1", "false"}, noRehearsal}},
 	{name: "the voters change without a rehearsal", story: "TestTwoVotersAreAQuorumThoughOnePausedEarly", edits: []edit{noRehearsal}},
 	{name: "a node is ready while its vote is rehearsed", story: "TestARestartedNodeIsNotReadyWhile", edits: []edit{
 		{"replication/protocol/voters.go", "asWanted && l.healthy(p)", "l.healthy(p)"}}},
@@ -40,7 +38,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/voters.go", " || l.wanted.Contains(p.member)", ""}}},
 	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 22, edits: []edit{noRehearsal}},
 	{name: "spilled chunks that failed are all sent again at once", search: "TestSuccessionSeeds", seed: 486, edits: []edit{
-		{"replication/protocol/upload.go", "return l.hasRoomForSpilled(u.size)", "return l.hasRoom(u.size)"}}},
+		{"replication/upload/queue.go", "i > 0 && !q.fits(u.Size)", "i > 0 && q.inFlight > 0 && q.inFlight+u.Size > q.window"}}},
 	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
 		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
 	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{
@@ -60,5 +58,5 @@ var outageMistakes = []mistake{
 	{name: "the leader takes writes that no quorum can spill", story: "TestWritesAreRefusedWhileTheDisksHaveNoRoom", edits: []edit{
 		{"replication/protocol/follow.go", "m.DiskFull || m.spill.failed", "false"}}},
 	{name: "the spill is excused though the bucket works", story: "TestWritesThatOutrunAWorkingBucketStillWait", edits: []edit{
-		{"replication/protocol/backlog.go", "min(l.backlog.excused, l.spill.size)", "l.spill.size"}}},
+		{"replication/protocol/backlog.go", "min(max(l.backlog.excused, l.spilledOnTheWay()), l.spill.size)", "l.spill.size"}}},
 }

@@ -42,16 +42,19 @@ func (w *world) beginOutages() {
 	})
 }
 
-// SpillChunk implements protocol.Env. The spill shares the disk, and so its faults, with the log.
-func (p *process) SpillChunk(after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+// SpillChunks implements protocol.Env. The spill shares the disk, and so its faults, with the log.
+func (p *process) SpillChunks(after entry.Position, chunks [][]entry.Record, done func([]head.Chunk, error)) {
 	w, n := p.w, p.node
+	records := chunks[len(chunks)-1]
 	last := records[len(records)-1].Position
 	if p.spilling != nil {
 		w.fail("%v has two writes of its spill in flight", p.self)
 	}
 	p.noteSpilled(last)
-	p.spilling = func() (head.Chunk, error) {
-		return p.archive.SpillChunk(p.head.Cluster, after, p.withPrevious(records))
+	p.spilling = func() ([]head.Chunk, error) {
+		return p.archive.SpillChunks(p.head.Cluster, after, chunks, func(records []entry.Record, pack func([]entry.Record)) {
+			pack(p.withPrevious(records))
+		})
 	}
 	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
 		if p.dead {
@@ -117,13 +120,10 @@ func (p *process) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entr
 }
 
 // PutSpilled implements protocol.Env.
-func (p *process) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, done func(head.Chunk, error)) func() {
-	ctx, cancel := context.WithCancel(p.guardData(epoch))
-	ask(p, done, func() (head.Chunk, error) {
-		defer cancel()
-		return p.archive.PutSpilled(ctx, epoch, after, c)
+func (p *process) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
+	return p.upload(epoch, built, done, func(ctx context.Context) (*archive.BuiltChunk, error) {
+		return p.archive.BuildSpilled(ctx, epoch, after, c)
 	})
-	return cancel
 }
 
 // stored returns the last entry that the process can read from the bucket or from its spill.

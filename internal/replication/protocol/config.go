@@ -48,12 +48,12 @@ type Config struct {
 
 	// ChunkBytes is the size at which a chunk is uploaded without waiting.
 	ChunkBytes int64
-	// UploadBytes bounds the chunks that are being built or sent, with the values
-	// that their entries replaced. An entry that is larger goes alone.
+	// UploadBytes bounds the chunks that are being sent, and the records of those
+	// that are being built. An entry that is larger goes alone.
 	UploadBytes int64
 	// BacklogBytes bounds the entries that the bucket lacks, with the values that
 	// they replaced. At the bound the leader takes no writes. Those that were spilled
-	// to the disks in an outage do not count: see backlog.go.
+	// to the disks for a slow or failing bucket do not count: see backlog.go.
 	BacklogBytes int64
 	// DrainBytes is how much of a spilled backlog may go up in a second, however slowly it grew.
 	DrainBytes int64
@@ -114,11 +114,9 @@ func (c *Config) keyLeaseReserveBytes() int64 { return c.BacklogBytes / 8 }
 // BacklogBytes absorbs a disk that is slow for a while.
 func (c *Config) spillAfterBytes() int64 { return c.BacklogBytes / 4 }
 
-// spillChunkBytes bounds a spilled chunk of several entries, counted with the values that they
-// replaced. It is later uploaded as one chunk, and sent to a peer as one message.
-func (c *Config) spillChunkBytes() int64 {
-	return max(min(c.ChunkBytes, c.WindowBytes, c.spillAfterBytes())/2, 1)
-}
+// spillChunkBytes bounds a spilled chunk of several entries, counted with the values that they replaced. With the
+// default sizes it is no less than that of any other chunk. A small backlog must be able to move out before it is full.
+func (c *Config) spillChunkBytes() int64 { return max(c.spillAfterBytes()/2, 1) }
 
 // lateAfter returns when a put is far slower than the last one, which took so long.
 func (c *Config) lateAfter(took time.Duration) time.Duration { return c.BucketTimeout/3 + 2*took }

@@ -12,10 +12,13 @@ import (
 // ErrDeposed says that this node no longer leads the epoch that a request was for.
 var ErrDeposed = errors.New("this node no longer leads that epoch")
 
-// A flusher moves the log into the bucket: chunks go up in parallel, and each
-// put of the head names a gapless run of them and renews the lease.
+// chunksForAHead are worth a put of the head before the FlushInterval has passed.
+const chunksForAHead = 12
+
+// A flusher moves the log into the bucket: chunks go up in parallel, and each put
+// of the head names a gapless run of them, however long, and renews the lease.
 type flusher struct {
-	uploader
+	cutter
 	amendments []amendment
 	lastPut    MonoTime
 	stalledFor time.Duration // since then
@@ -81,16 +84,16 @@ func (l *leader) ailing() bool {
 	if l.put != nil && l.put.landing != nil {
 		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
 	}
+	oldest := l.uploads.Oldest()
 	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() ||
-		len(l.uploads) > 0 && l.uploads[0].failures > 1 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
+		oldest.Failures > 1 && oldest.Waited > limit
 }
 
 func (l *leader) flush() {
 	urgent := l.urgent()
-	l.releaseUploads()
 	// The opening entry goes with what was inherited, or the first commit by the bucket would take two heads.
 	if l.mayUpload() && l.opened() {
-		allSent := l.resend() && l.cutSpilled(urgent)
+		allSent := l.uploads.Resend() && l.cutSpilled(urgent)
 		if urgent && l.fitsInHead() {
 			l.cutInline()
 		} else if allSent {
@@ -112,11 +115,11 @@ func (l *leader) flush() {
 // head itself, and so be confirmed by one put rather than two. A node that is
 // stopping cuts no such chunks: see shedInline.
 func (l *leader) fitsInHead() bool {
-	if len(l.head.Voters) > 0 || l.departure.requested || l.cut == l.log.last() || len(l.spill.chunks) > 0 {
+	if len(l.head.Voters) > 0 || l.departure.requested || l.cut() == l.log.last() || len(l.spill.chunks) > 0 {
 		return false
 	}
-	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut.Index)
-	for i := l.cut.Index + 1; i <= l.log.last().Index && room >= 0; i++ {
+	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut().Index)
+	for i := l.cut().Index + 1; i <= l.log.last().Index && room >= 0; i++ {
 		room -= l.log.item(i).ReplacedBytes()
 	}
 	return room >= 0
@@ -125,12 +128,10 @@ func (l *leader) fitsInHead() bool {
 // cutInline waits until the head is about to be put with all earlier chunks, so
 // that it takes along every entry that it can.
 func (l *leader) cutInline() {
-	if l.put != nil || l.exit != nil || slices.ContainsFunc(l.uploads, func(u *upload) bool { return u.chunk == nil }) {
+	if l.put != nil || l.exit != nil || !l.uploads.Idle() {
 		return
 	}
-	c := l.env.InlineChunk(l.epoch, l.cut, l.log.records(l.cut.Index, l.log.last().Index))
-	l.uploads = append(l.uploads, &upload{chunk: &c})
-	l.cut = c.Last
+	l.uploads.AddInline(l.env.InlineChunk(l.epoch, l.cut(), l.log.records(l.cut().Index, l.log.last().Index)))
 }
 
 // uploadInline sets out to upload the inline chunks of a cluster that is stopping,
@@ -149,16 +150,16 @@ func (l *leader) uploadInline() bool {
 
 // updateHead puts the head if it has something to say, or the lease needs it.
 func (l *leader) updateHead(urgent bool) {
-	uploaded, tip := 0, l.head.Tip.Index
-	for ; uploaded < len(l.uploads) && l.uploads[uploaded].chunk != nil && l.mayName(l.uploads[uploaded].chunk.Last.Index); uploaded++ {
-		tip = l.uploads[uploaded].chunk.Last.Index
+	run, uploaded, tip := l.uploads.Landed(), 0, l.head.Tip.Index
+	for ; uploaded < len(run) && l.mayName(run[uploaded].Last.Index); uploaded++ {
+		tip = run[uploaded].Last.Index
 	}
 	amended := 0
 	for amended < len(l.amendments) && l.amendments[amended].Needs <= tip {
 		amended++
 	}
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
-	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4 || l.head.Tip.Index < l.awaited && l.awaited <= tip
+	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= chunksForAHead || l.head.Tip.Index < l.awaited && l.awaited <= tip
 	asked := l.rehearsedOver == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
 		return
@@ -172,11 +173,7 @@ func (l *leader) updateHead(urgent bool) {
 	if !l.bound() || l.agreement.keep.OutageLease == next.Keep.OutageLease {
 		next.Keep = l.agreement.keep
 	}
-	run := make([]head.Chunk, uploaded)
-	for i := range run {
-		run[i] = *l.uploads[i].chunk
-	}
-	next.Manifest = next.Extend(run)
+	next.Manifest = next.Extend(run[:uploaded])
 	for _, a := range l.amendments[:amended] {
 		next.Manifest = next.Amend(a.Amendment)
 	}
@@ -185,7 +182,7 @@ func (l *leader) updateHead(urgent bool) {
 		next.SetReplicas(l.change.replicas)
 	}
 	l.renew(next, func() {
-		l.uploads = slices.Delete(l.uploads, 0, uploaded)
+		l.uploads.Named(uploaded)
 		for _, a := range l.amendments[:amended] {
 			a.done(nil)
 		}
@@ -222,7 +219,7 @@ func (l *leader) renew(next head.Head, landed func()) {
 			} else {
 				l.goBy(c)
 			}
-			l.noteRenewal(l.now - p.firstSent)
+			l.uploads.NoteHead(l.now-p.firstSent, next.Lease)
 			landed()
 		}
 	})

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"sort"
-
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
@@ -51,8 +49,5 @@ func (m *Machine) RecordsToLend(after entry.Position, through entry.Index) []ent
 	if m.restore.needed || !m.log.contains(after) || through <= after.Index || through > m.settled {
 		return nil
 	}
-	more := sort.Search(int(through-after.Index-1), func(i int) bool {
-		return m.log.size(after.Index+2+entry.Index(i))-m.log.size(after.Index) > m.spillChunkBytes()
-	})
-	return m.log.records(after.Index, after.Index+1+entry.Index(more))
+	return m.log.records(after.Index, m.chunkEnd(after.Index, through, m.spillChunkBytes()))
 }

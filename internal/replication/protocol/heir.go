@@ -141,8 +141,9 @@ func (l *leader) claimHead() {
 	l.lastPut, l.stalledFor = l.now, 0
 	l.putHead(next, 1, func(p *headPut, landed bool) {
 		if landed && l == l.leader {
-			l.cut, l.win.counter, l.agreement.keep, l.backedAt = next.Tip, p.head.Counter, next.Keep, l.now
-			l.noteRenewal(l.now - p.firstSent)
+			l.win.counter, l.agreement.keep, l.backedAt = p.head.Counter, next.Keep, l.now
+			l.uploads.Restart(next.Tip)
+			l.uploads.NoteHead(l.now-p.firstSent, next.Lease)
 			l.logger.Info("claimed the lease", "epoch", l.epoch, "after", l.now-l.since)
 		}
 	})

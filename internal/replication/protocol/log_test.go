@@ -21,6 +21,7 @@ func TestTheBacklogCountsWhatItsEntriesReplaced(t *testing.T) {
 	}
 	restarted.log.restage(stage)
 	for name, l := range map[string]*leader{"running": running, "restarted": restarted} {
+		l.uploads = l.newUploads(0)
 		if got := l.backlogBytes(); got < entries*valueBytes {
 			t.Errorf("%s: the backlog of %d deletions of %d bytes is %d", name, entries, valueBytes, got)
 		}

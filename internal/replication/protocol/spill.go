@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -14,27 +15,33 @@ import (
 //  1. Only entries that a leader has called committed are spilled. They are never dropped, and they
 //     are the same in every log and in the bucket. So the spill is an immutable prefix of the log.
 //  2. An entry leaves the local log only once the bucket has it, or its spilled chunk is durable.
-//  3. The leader decides when to spill (backlog.go), and the others spill as far as it has. So a
-//     cluster whose bucket is well writes nothing twice, however heavy its load.
+//  3. The leader decides when to spill (backlog.go), and the others spill as far as it has. So a cluster writes nothing
+//     twice, however heavy its load, unless its bucket fails or answers too slowly for its memory.
 
 // spill tracks the chunks on the local disk.
 type spill struct {
 	// chunks have no gap. The first starts at or before the flushed tip, and all end after it.
-	chunks  []spilledChunk
-	size    int64       // of chunks
-	through entry.Index // how far the log is to be spilled
-	writing bool
-	failed  bool // the last write failed, and its entries have yet to be spilled
-	retryAt MonoTime
+	chunks   []spilledChunk
+	size     int64       // of chunks
+	through  entry.Index // how far the log is to be spilled
+	writing  bool
+	failed   bool // the last write failed, and its entries have yet to be spilled
+	retryAt  MonoTime
+	loggedAt MonoTime
 }
 
 type spilledChunk struct {
 	head.Chunk
 	size int64 // of its records
+	sum  int64 // of the sizes up to and including its own
 }
 
 func (s *spill) add(c head.Chunk, size int64) {
-	s.chunks = append(s.chunks, spilledChunk{c, size})
+	sum := size
+	if n := len(s.chunks); n > 0 {
+		sum += s.chunks[n-1].sum
+	}
+	s.chunks = append(s.chunks, spilledChunk{c, size, sum})
 	s.size += size
 }
 
@@ -61,6 +68,15 @@ func (s *spill) chunkAfter(index entry.Index) (c spilledChunk, ok bool) {
 		return spilledChunk{}, false
 	}
 	return s.chunks[i], true
+}
+
+// sizeThrough returns the size of the chunks that end no later than index.
+func (s *spill) sizeThrough(index entry.Index) int64 {
+	n := sort.Search(len(s.chunks), func(i int) bool { return s.chunks[i].Last.Index > index })
+	if n == 0 {
+		return 0
+	}
+	return s.chunks[n-1].sum - s.chunks[0].sum + s.chunks[0].size
 }
 
 // runAfter returns that chunk, and those after it that still fit the room.
@@ -128,15 +144,19 @@ func (m *Machine) spillStuck() bool {
 	return m.spill.through > m.storedTip().Index && m.unspilledSize(m.settled) >= m.BacklogBytes
 }
 
-// spillChunkEnd returns the last entry, no later than through, of the next chunk to spill.
-func (m *Machine) spillChunkEnd(through entry.Index) entry.Index {
-	first := m.storedTip().Index + 1
-	return first + entry.Index(sort.Search(int(through-first), func(i int) bool {
-		return m.unspilledSize(first+1+entry.Index(i)) > m.spillChunkBytes()
-	}))
+// spillBatch is how many chunks are spilled at a time. One processor could not pack the heaviest writes.
+const spillBatch = 4
+
+// spillChunkEnds returns the last entries, none later than through, of the next chunks to spill. Their memory is freed together, so they are few.
+func (m *Machine) spillChunkEnds(through entry.Index) (ends []entry.Index) {
+	for end := m.storedTip().Index; end < through && len(ends) < spillBatch && m.unspilledSize(end) < m.spillAfterBytes(); {
+		end = m.chunkEnd(end, through, m.spillChunkBytes())
+		ends = append(ends, end)
+	}
+	return ends
 }
 
-// maybeSpill begins to write the next chunk, if one is due.
+// maybeSpill begins to write the next chunks, if any are due.
 func (m *Machine) maybeSpill() {
 	s, after := &m.spill, m.storedTip()
 	through := min(s.through, m.settled)
@@ -151,28 +171,33 @@ func (m *Machine) maybeSpill() {
 	}
 	// Entries that came during a restore are otherwise shown only with the next, and a stuck node takes no more.
 	m.publish(through)
-	through = m.spillChunkEnd(through)
-	size := m.unspilledSize(through)
+	var chunks [][]entry.Record
+	var sizes []int64
+	start := after.Index
+	for _, end := range m.spillChunkEnds(through) {
+		chunks, sizes = append(chunks, m.log.records(start, end)), append(sizes, m.log.size(end)-m.log.size(start))
+		start = end
+	}
 	s.writing = true
-	m.env.SpillChunk(after, m.log.records(after.Index, through), func(c head.Chunk, err error) { m.chunkSpilled(c, size, err) })
+	m.env.SpillChunks(after, chunks, func(written []head.Chunk, err error) { m.chunksSpilled(written, sizes, err) })
 }
 
-func (m *Machine) chunkSpilled(c head.Chunk, size int64, err error) {
+func (m *Machine) chunksSpilled(written []head.Chunk, sizes []int64, err error) {
 	s := &m.spill
-	s.writing = false
-	if err != nil {
-		if !s.failed {
-			m.logger.Error("the backlog cannot be moved to the disk; if this node leads or a quorum needs it, writes stop until it can or the bucket is back", "error", err)
+	for i, c := range written {
+		if len(s.chunks) == 0 && c.Last.Index > m.head.Tip.Index && m.now >= s.loggedAt+time.Minute {
+			s.loggedAt = m.now
+			m.logger.Info("the bucket is behind; moving the backlog to the disk", "flushed_revision", m.head.Tip.Revision)
 		}
-		s.failed, s.retryAt = true, m.now+m.BucketTimeout
-		return
+		s.add(c, sizes[i])
 	}
-	if len(s.chunks) == 0 && c.Last.Index > m.head.Tip.Index {
-		m.logger.Info("the bucket is behind; moving the backlog to the disk", "flushed_revision", m.head.Tip.Revision)
-	}
-	s.failed = false
-	s.add(c, size)
 	s.trim(m.head.Tip.Index)
+	if err != nil && !s.failed {
+		m.logger.Error("the backlog cannot be moved to the disk; if this node leads or a quorum needs it, writes stop until it can or the bucket is back", "error", err)
+	}
+	if s.writing, s.failed = false, err != nil; s.failed {
+		s.retryAt = m.now + m.BucketTimeout
+	}
 }
 
 // spillReadsMax bounds the chunks that are read at once for a peer.

@@ -11,6 +11,8 @@ type Room struct {
 	Full                 bool
 	// Lasts is how long FreeBytes will do at the present rate, or 0 if the backlog is not growing on the disk.
 	Lasts time.Duration
+	// Waited is about how long the oldest of the backlog has been on its way to the bucket.
+	Waited time.Duration
 }
 
 // writesLast returns how long this node can go on with its part in writes, should the bucket take no more puts.
@@ -41,9 +43,17 @@ func (v *nodeState) outageProblem() Problem {
 		limit, left.Round(time.Second)))
 }
 
+// passingTime is longer than a write takes to reach a bucket that is slow but keeps up.
+const passingTime = 15 * time.Second
+
+// spillPasses reports whether writes are on the disk only because the memory cannot hold them while a working bucket answers.
+func (v *nodeState) spillPasses() bool {
+	return v.Room.Waited < passingTime && !v.outageLasts() && v.Head.Tip.Index >= v.owed && !v.inheritanceUnflushed()
+}
+
 func (v *nodeState) roomProblem() Problem {
 	r := v.Room
-	if r.UsedBytes == 0 {
+	if r.UsedBytes == 0 || v.spillPasses() {
 		return Problem{}
 	}
 	text := fmt.Sprintf("%.1f MB of confirmed writes wait on this disk for the bucket, with room for %.1f MB more", float64(r.UsedBytes)/1e6, float64(r.FreeBytes)/1e6)
@@ -55,7 +65,7 @@ func (v *nodeState) roomProblem() Problem {
 
 func (out emitter) outage(v *nodeState) {
 	left, _ := v.writesLast()
-	out.gauge("backlog_disk_bytes", "Bytes that the backlog takes on the local disk, compressed. It is 0 unless the bucket is out, or has just been.", float64(v.Room.UsedBytes))
+	out.gauge("backlog_disk_bytes", "Bytes that the backlog takes on the local disk, compressed. It is 0 unless the bucket is out, has just been, or answers too slowly for --backlog-bytes.", float64(v.Room.UsedBytes))
 	out.gauge("backlog_room_bytes", "Bytes of the local disk that the backlog may still take.", float64(v.Room.FreeBytes))
 	out.gauge("outage_left_seconds", "How long this node can take writes without the bucket, given its disk's room and, at the leader, what is left of --outage-lease.", left.Seconds())
 }

@@ -29,7 +29,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
-	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/roster"
@@ -109,6 +108,7 @@ type Archive struct {
 	tables *lru[string, *table] // by object name
 
 	packers   freeList[packer] // of chunks
+	objects   freeList[[]byte] // for those packers
 	buffered  atomic.Int64     // see NoteBuffer
 	fetching  budget           // for the downloads of history, by all callers together
 	decoding  budget           // for large blocks
@@ -145,6 +145,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		damage:   damageReports{lostChunks: map[string]bool{}},
 		uploads:  uploads{byKey: map[crypt.ID]int{}},
 		packers:  make(freeList[packer], chunkPackers),
+		objects:  make(freeList[[]byte], chunkPackers),
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),
 	}
@@ -241,27 +242,6 @@ func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []hea
 		return err
 	})
 	return nodes, err
-}
-
-// PutChunk makes one attempt to upload the records that follow after, of which
-// there must be some. Of their large previous values it stores those that are loaded, if
-// the record StoresPrevious. Repeating it never writes other sections to the same name.
-func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
-	p := a.packers.get()
-	return a.putPacked(ctx, &p, p.packChunk(a.opts.Keys, cluster, epoch, after, records, a.opts.BlockBytes))
-}
-
-// putPacked uploads the chunk that p holds.
-func (a *Archive) putPacked(ctx context.Context, p *packer, footer *table) (head.Chunk, error) {
-	defer a.NoteBuffer(p.bytes())()
-	c := footer.chunks[0].Chunk
-	if err := a.put(ctx, p.name, p.object); err != nil {
-		return head.Chunk{}, err
-	}
-	p.retire(a.packers, a.opts.packerBytes())
-	// The keeper will soon fold this footer into an index.
-	a.tables.add(objname.Chunk(c), footer, footer.size())
-	return c, nil
 }
 
 func (a *Archive) put(ctx context.Context, name string, data []byte) error {

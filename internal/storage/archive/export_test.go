@@ -56,7 +56,8 @@ func (a *Archive) WholePrelude(ctx context.Context, p head.Prelude) (head.Manife
 	return a.wholePrelude(ctx, p)
 }
 func (a *Archive) WriteIndex(ctx context.Context, m head.Manifest, epoch entry.Epoch, serial uint64) (head.Index, error) {
-	return a.writeIndex(ctx, m, epoch, serial)
+	m, err := a.fold(ctx, m, epoch, func() uint64 { serial++; return serial - 1 })
+	return m.Index, err
 }
 func (k *Maintainer) Compact(ctx context.Context) error { return k.compact(ctx) }
 func (k *Maintainer) NextSerial() uint64                { return k.nextSerial() }

@@ -62,14 +62,12 @@ func (a *Archive) PutHeadWithRetries(ctx context.Context, h head.Head, over stri
 
 // FoldAll moves all the chunks of a recovery's head into indexes.
 func (a *Archive) FoldAll(ctx context.Context, h *head.Head) error {
-	for serial := uint64(1); len(h.Chunks) > 0; serial++ {
-		x, err := a.writeIndex(ctx, h.Manifest, h.Epoch, serial)
-		if err != nil {
-			return err
-		}
-		h.Manifest = h.Amend(head.Amendment{Index: x})
+	var serial uint64
+	m, err := a.fold(ctx, h.Manifest, h.Epoch, func() uint64 { serial++; return serial })
+	if err == nil {
+		h.Manifest = m
 	}
-	return nil
+	return err
 }
 
 // ErrHeadMoved says that somebody else has written the head.

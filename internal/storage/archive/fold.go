@@ -20,8 +20,9 @@ import (
 
 const (
 	fanIn = 8
-	// foldChunksMax bounds one fold when the head has run ahead.
-	foldChunksMax = 256
+	// foldChunksMax bounds one index when the head has run ahead, and indexesInFlight go up side by side.
+	foldChunksMax   = 256
+	indexesInFlight = 8
 	// rebuildPause separates attempts to rebuild the indexes, each of which reads
 	// every footer.
 	rebuildPause = time.Minute
@@ -44,11 +45,11 @@ func (k *Maintainer) buildIndex(ctx context.Context) error {
 	if !early && len(h.Chunks) < k.policy.IndexChunks {
 		return nil
 	}
-	x, err := k.archive.writeIndex(ctx, h.Manifest, h.Epoch, k.nextSerial())
+	m, err := k.archive.fold(ctx, h.Manifest, h.Epoch, k.nextSerial)
 	if err != nil {
 		return err
 	}
-	return k.amend(ctx, head.Amendment{Index: x})
+	return k.amend(ctx, head.Amendment{Index: m.Index})
 }
 
 // rebuildIndexes replaces them all, from the chunks' footers, if one is damaged.
@@ -63,12 +64,8 @@ func (k *Maintainer) rebuildIndexes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for len(m.Chunks) > 0 {
-		x, err := a.writeIndex(ctx, m, h.Epoch, k.nextSerial())
-		if err != nil {
-			return err
-		}
-		m = m.Amend(head.Amendment{Index: x})
+	if m, err = a.fold(ctx, m, h.Epoch, k.nextSerial); err != nil {
+		return err
 	}
 	a.withDamage(func(h *damageSet) { h.index = 0 })
 	k.gcState = gcState{} // what was garbage may now stand in for a chunk that is lost
@@ -134,27 +131,63 @@ func (r *repairs) update(ctx context.Context, a *Archive, m head.Manifest) (all 
 	return slices.DeleteFunc(all, func(p entry.Position) bool { return p.Index <= m.Floor.Index }), nil
 }
 
-// writeIndex uploads the index that follows m's, and takes in m's chunks.
-func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.Epoch, serial uint64) (head.Index, error) {
+// fold returns m with all its chunks in indexes. A drain names more chunks in the time of one put than an index takes,
+// so the indexes go up side by side, but for one that takes in others: it reads those from the bucket.
+func (a *Archive) fold(ctx context.Context, m head.Manifest, epoch entry.Epoch, nextSerial func() uint64) (head.Manifest, error) {
 	indexes, err := a.indexes(ctx, m)
 	if err != nil {
-		return head.Index{}, err
+		return m, err
 	}
+	var built []builtIndex
+	for len(m.Chunks) > 0 {
+		if kept, _ := planMerge(indexes, a.opts.mergeBytes()); kept < len(indexes) || len(built) == indexesInFlight {
+			if err := a.putIndexes(ctx, built); err != nil {
+				return m, err
+			}
+			built = nil
+		}
+		x, err := a.newIndex(ctx, indexes, m.Chunks, epoch, nextSerial())
+		if err != nil {
+			return m, err
+		}
+		built, indexes = append(built, x), append(slices.Clip(x.table.earlier), x.Index)
+		m = m.Amend(head.Amendment{Index: x.Index})
+	}
+	return m, a.putIndexes(ctx, built)
+}
+
+type builtIndex struct {
+	head.Index
+	table  *table
+	object []byte
+}
+
+func (a *Archive) putIndexes(ctx context.Context, built []builtIndex) error {
+	return pipeline(ctx, a, built, nil, func(ctx context.Context, x builtIndex) (builtIndex, error) {
+		return x, a.putWithRetries(ctx, objname.Index(x.Index), x.object)
+	}, func(x builtIndex) error {
+		a.tables.add(objname.Index(x.Index), x.table, x.table.size())
+		return nil
+	})
+}
+
+// newIndex builds the index that follows those, and takes in the first of the unfolded chunks.
+func (a *Archive) newIndex(ctx context.Context, indexes []head.Index, unfolded []head.Chunk, epoch entry.Epoch, serial uint64) (builtIndex, error) {
 	kept, level := planMerge(indexes, a.opts.mergeBytes())
 	var sources []source
 	for _, x := range indexes[kept:] {
 		sources = append(sources, source{index: x})
 	}
-	folded := chunksToIndex(m.Chunks, a.opts.mergeBytes())
+	folded := chunksToIndex(unfolded, a.opts.mergeBytes())
 	if err := a.UploadInline(ctx, folded); err != nil {
-		return head.Index{}, err
+		return builtIndex{}, err
 	}
 	for _, c := range folded {
 		sources = append(sources, source{chunk: c})
 	}
 	chunks, keys, err := a.merge(ctx, sources)
 	if err != nil {
-		return head.Index{}, err
+		return builtIndex{}, err
 	}
 
 	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
@@ -164,11 +197,7 @@ func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.E
 	x.Keys = int64(len(data))
 	data = appendSection(a.opts.Keys, data, name, keys)
 	x.Bytes, x.KeysWeight = int64(len(data)), int64(len(keys))
-	if err := a.putWithRetries(ctx, name, data); err != nil {
-		return head.Index{}, err
-	}
-	a.tables.add(name, t, t.size())
-	return x, nil
+	return builtIndex{x, t, data}, nil
 }
 
 // chunksToIndex returns the chunks that one index takes in: at least one, and no more

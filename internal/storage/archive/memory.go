@@ -14,8 +14,16 @@ func (a *Archive) BufferBytes() int64 {
 		bytes += p.bytes()
 		a.packers.keep(p)
 	}
+	for range len(a.objects) {
+		object := a.objects.get()
+		bytes += int64(cap(object))
+		a.objects.keep(object)
+	}
 	return bytes
 }
 
 // DropSpareBuffer lets go of one chunk's memory. Called now and then, it makes those that are kept follow the load.
-func (a *Archive) DropSpareBuffer() { a.packers.get() }
+func (a *Archive) DropSpareBuffer() {
+	a.packers.get()
+	a.objects.get()
+}

@@ -52,7 +52,7 @@ type snapshotState struct {
 func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	h, now := k.holder.Head(), k.archive.opts.Now
 	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now())
-	if k.archive.SpilledRevision() != 0 {
+	if k.archive.spillSpans() > 2*flushLagMax {
 		// It could be named only after the whole backlog, and no chunk would be folded out of the head meanwhile.
 		k.endSnapshot()
 		return nil

@@ -63,9 +63,8 @@ type Spill struct {
 	// A disk may take reads while its writes hang.
 	reads, deletes wait.Disk
 
-	ioMu     sync.Mutex // is held while a file is written or deleted, and guards the next two
-	packer   packer
-	doubtful string // the path of a chunk whose write failed, and which may exist
+	ioMu     sync.Mutex // is held while a file is written or deleted, and guards doubtful
+	doubtful string     // the path of a chunk whose write failed, and which may exist
 
 	mu      sync.Mutex // guards garbage and changes to chunks. It is taken after ioMu, and never held across I/O
 	garbage []string   // the files to delete, oldest first
@@ -241,35 +240,31 @@ func (s *Spill) removeOldest() error {
 	if err := s.fs.SyncDir(s.dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(s.Chunks()) == 0 {
-		s.packer = packer{}
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.garbage = s.garbage[1:]
 	return nil
 }
 
-// add durably stores a chunk of the records. If they do not follow the spill, they begin a new one.
-func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record, blockBytes int) (head.Chunk, error) {
+// add durably stores c's object. If that does not follow the spill, it begins a new one.
+func (s *Spill) add(c head.Chunk, object []byte) error {
 	s.ioMu.Lock()
 	defer s.ioMu.Unlock()
-	if chunks := s.Chunks(); len(chunks) == 0 || chunks[len(chunks)-1].Last != after {
-		if err := s.begin(after.Index); err != nil {
-			return head.Chunk{}, err
+	if chunks := s.Chunks(); len(chunks) == 0 || chunks[len(chunks)-1].Last != c.After {
+		if err := s.begin(c.After.Index); err != nil {
+			return err
 		}
 	} else if _, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(objname.Chunk(chunks[0]))), 0, 1); err != nil {
 		// Somebody has made room. What came after the gap could never be uploaded from this disk.
-		return head.Chunk{}, fmt.Errorf("the start of the backlog is lost: %w", err)
+		return fmt.Errorf("the start of the backlog is lost: %w", err)
 	}
-	c := s.packer.packChunk(s.keys, cluster, spillEpoch, after, records, blockBytes).chunks[0].Chunk
-	if err := s.write(); err != nil {
-		return head.Chunk{}, err
+	if err := s.write(objname.Chunk(c), object); err != nil {
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.set(append(*s.chunks.Load(), c))
-	return c, nil
+	return nil
 }
 
 // begin leaves an empty folder, since a file from an earlier spill would make a gap.
@@ -282,8 +277,8 @@ func (s *Spill) begin(flushed entry.Index) error {
 	return err
 }
 
-// write durably stores the object that s.packer holds.
-func (s *Spill) write() error {
+// write durably stores an object.
+func (s *Spill) write(name string, object []byte) error {
 	if s.doubtful != "" {
 		// It may end elsewhere than this one, and the two would not follow each other.
 		if err := s.fs.Remove(s.doubtful); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -293,8 +288,8 @@ func (s *Spill) write() error {
 			return err
 		}
 	}
-	s.doubtful = filepath.Join(s.dir, spillFile(s.packer.name))
-	if err := s.store(s.doubtful, s.packer.object); err != nil {
+	s.doubtful = filepath.Join(s.dir, spillFile(name))
+	if err := s.store(s.doubtful, object); err != nil {
 		return err
 	}
 	s.doubtful = ""

@@ -5,10 +5,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path"
+	"runtime"
+	"slices"
 	"syscall"
 	"testing"
+	"weak"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -99,5 +104,32 @@ func TestASpillWhoseFilesAreDeletedTakesNoMoreUntilTheyAreFlushed(t *testing.T) 
 	l.Flush()
 	if err := l.Spill(); err != nil {
 		t.Error(err)
+	}
+}
+
+// A put may hang for as long as an outage lasts, while those records are spilled to make room.
+func TestABuiltChunkKeepsNoEntryAlive(t *testing.T) {
+	e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{{Key: []byte("k"), Value: entry.ValueOf(make([]byte, 1<<10))}}})
+	alive := weak.Make(&e.Bytes()[0])
+	b := NewLeader(t, Small, Policy{}).Archive.BuildChunk(1, 1, entry.Origin, []entry.Record{{Entry: e, Previous: make([]*entry.KeyValue, 1)}})
+	if runtime.GC(); alive.Value() != nil {
+		t.Error("the entry is still in memory")
+	}
+	Must(b.Put(t.Context()))
+}
+
+func TestOneAmendmentFoldsAnyNumberOfChunks(t *testing.T) {
+	l := NewLeader(t, Small, Policy{SnapshotChunks: 1 << 20})
+	for range 9*256 + 1 {
+		l.Put("k", 1)
+		l.Latest.Manifest = l.Latest.Extend([]head.Chunk{Must(l.Archive.PutChunk(l.Ctx, l.Latest.Cluster, l.Latest.Epoch, l.Latest.Tip, l.Records[l.Latest.Tip.Index:]))})
+	}
+	l.PutHead()
+	named, counter := l.Latest.Chunks, l.Latest.Counter
+	if err := l.Keeper.Step(l.Ctx); err != nil || len(l.Latest.Chunks) > 0 || l.Latest.Counter != counter+1 {
+		t.Fatalf("%d heads leave %d chunks: %v", l.Latest.Counter-counter, len(l.Latest.Chunks), err)
+	}
+	if indexed := Must(l.Reader().AllChunks(l.Ctx, l.Latest.Manifest)); !slices.Equal(indexed, named) {
+		t.Errorf("the indexes list %d chunks, and not those %d", len(indexed), len(named))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
@@ -36,11 +37,48 @@ func (a *Archive) SpilledRevision() int64 {
 	return 0
 }
 
+// spillSpans returns for how long the spill's entries were being written.
+func (a *Archive) spillSpans() time.Duration {
+	if chunks := a.opts.Spill.Chunks(); len(chunks) > 0 {
+		return time.Duration(chunks[len(chunks)-1].Wall-chunks[0].Wall) * time.Millisecond
+	}
+	return 0
+}
+
 // SpillChunk is like PutChunk, but adds the chunk to the spill, and returns once it is durable there.
 // The records must be committed. They must follow the spill or else the flushed tip, and in that case
 // the bucket must have all that was spilled before.
 func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []entry.Record) (head.Chunk, error) {
-	return a.opts.Spill.add(cluster, after, records, a.opts.BlockBytes)
+	return a.BuildChunk(cluster, spillEpoch, after, records).spill()
+}
+
+func (b *BuiltChunk) spill() (head.Chunk, error) {
+	defer b.retire()
+	return b.Chunk(), b.archive.opts.Spill.add(b.Chunk(), b.packer.object)
+}
+
+// SpillChunks is SpillChunk for several, which are packed side by side. It returns those that are durable, even with an error.
+// complete calls pack with the records that it is given, once their previous values are loaded.
+func (a *Archive) SpillChunks(cluster uint64, after entry.Position, chunks [][]entry.Record, complete func(records []entry.Record, pack func([]entry.Record))) (written []head.Chunk, _ error) {
+	type run struct {
+		after   entry.Position
+		records []entry.Record
+	}
+	runs := make([]run, len(chunks))
+	for i, records := range chunks {
+		runs[i], after = run{after, records}, records[len(records)-1].Position
+	}
+	err := pipeline(context.Background(), a, runs, nil, func(_ context.Context, r run) (b *BuiltChunk, _ error) {
+		complete(r.records, func(whole []entry.Record) { b = a.BuildChunk(cluster, spillEpoch, r.after, whole) })
+		return b, nil
+	}, func(b *BuiltChunk) error {
+		c, err := b.spill()
+		if err == nil {
+			written = append(written, c)
+		}
+		return err
+	})
+	return written, err
 }
 
 // MendSpill writes anew the spilled chunks that were found damaged, as far as other nodes have copies of their records.
@@ -109,30 +147,40 @@ func (a *Archive) EntriesAfter(ctx context.Context, c head.Chunk, after entry.In
 	return entries, err
 }
 
-// PutSpilled is PutChunk for the records of a spilled chunk that follow after.
+// PutSpilled is BuildSpilled and Put.
 func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (head.Chunk, error) {
+	b, err := a.BuildSpilled(ctx, epoch, after, c)
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	return b.Put(ctx)
+}
+
+// BuildSpilled is BuildChunk for the records of a spilled chunk that follow after.
+func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
 	if after != c.After {
 		records, err := a.ChunkRecords(ctx, c, after.Index)
 		if err != nil {
-			return head.Chunk{}, err
+			return nil, err
 		}
-		if !records[0].Follows(after) {
-			return head.Chunk{}, fmt.Errorf("%s: %w", spillFile(objname.Chunk(c)), errDiverged)
+		if len(records) == 0 || !records[0].Follows(after) {
+			return nil, fmt.Errorf("%s: %w", spillFile(objname.Chunk(c)), errDiverged)
 		}
-		return a.PutChunk(ctx, c.Cluster, epoch, after, records)
+		return a.BuildChunk(c.Cluster, epoch, after, records), nil
 	}
 	c = a.opts.Spill.current(c)
 	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes, nil)
 	if err != nil {
-		return head.Chunk{}, err
+		return nil, err
 	}
 	body := sections[:max(0, len(sections)-footerSections)]
 	footer, err := source{chunk: c}.decodeTable(sections[len(body):])
 	if err != nil {
-		return head.Chunk{}, a.damaged(objname.Chunk(c), err)
+		return nil, a.damaged(objname.Chunk(c), err)
 	}
-	p := a.packers.get()
-	return a.putPacked(ctx, &p, p.relabelChunk(a.opts.Keys, epoch, body, footer))
+	b := a.newBuiltChunk()
+	b.footer = b.packer.relabelChunk(a.opts.Keys, epoch, body, footer)
+	return b, nil
 }
 
 // relabelChunk is packChunk for a chunk that differs from another only in its writer. An object's name and
