@@ -15,16 +15,21 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
-// A bucketFlag is a required flag that names a bucket.
+// A bucketFlag is a flag that names a bucket.
 type bucketFlag struct {
 	url  string
 	keys *keyFlag // is nil for a command that reads no data
 }
 
 func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
+	f := newOptionalBucketFlag(cmd, name, usage)
+	_ = cmd.MarkPersistentFlagRequired(name) // fails only if there is no such flag
+	return f
+}
+
+func newOptionalBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
 	f := new(bucketFlag)
 	cmd.PersistentFlags().StringVar(&f.url, name, "", usage+": "+stores.Forms)
-	_ = cmd.MarkPersistentFlagRequired(name) // fails only if there is no such flag
 	return f
 }
 

@@ -186,6 +186,7 @@ func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 }
 
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	flags.DurationVar(&cfg.API.SlowCall, "slow-call", cfg.API.SlowCall, "log calls that take this long, two in five seconds at most; 0 logs none")
 	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", cfg.API.MaxTxnOps, "most operations in a transaction")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", cfg.API.MaxRequestBytes, "largest request")
 	for r := range quota.Defaults {

@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/internal/server/operator"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
@@ -22,15 +22,20 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show who leads, who votes, and how far each node and the bucket trail",
 		Long: "Show who leads, who votes, and how far each node and the bucket trail.\n\n" +
-			"It reads the bucket, and then asks each node on its --http-listen address. It works when every node is down.",
+			"With --bucket it reads the bucket, and then asks each node on its --http-listen address. That works when every node is down.\n" +
+			"Without --bucket it asks one of --endpoints to do the same.",
 		Args: cobra.NoArgs,
 	}
-	source := newBucketFlag(cmd, "bucket", "the cluster's home")
-	// This gains output that a program can read. It is off because people read a table more easily. Give it in scripts.
-	// See journal/811-switches-that-had-no-page.md.
-	asJSON := cmd.Flags().Bool("json", false, "print JSON instead of a table")
-	timeout := cmd.Flags().Duration("node-timeout", 2*time.Second, "how long to wait for the nodes' answers")
+	source, q := newOptionalBucketFlag(cmd, "bucket", "the cluster's home"), newQuestion(cmd)
+	timeout := cmd.Flags().Duration("node-timeout", 2*time.Second, "how long to wait for the nodes' answers, with --bucket")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !cmd.Flags().Changed("bucket") {
+			c, err := ask(cmd, q, operator.Status, struct{}{})
+			if err != nil {
+				return fmt.Errorf("%w. If no node runs there, give other --endpoints, or --bucket", err)
+			}
+			return q.print(cmd, &c)
+		}
 		a, err := source.open(cmd)
 		if err != nil {
 			return err
@@ -60,12 +65,8 @@ func statusCommand() *cobra.Command {
 		if identity.IsNewEndpoint(outdated) && (!c.Released && c.At.Sub(c.Renewed) < v.Lease || c.Leader != "" || len(c.Voters) > 0) {
 			outdated = nil
 		}
-		if c.Outdated = outdated != nil; !*asJSON {
-			return errors.Join(c.WriteTable(cmd.OutOrStdout()), outdated)
-		}
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return errors.Join(encoder.Encode(c), outdated)
+		c.Outdated = outdated != nil
+		return errors.Join(q.print(cmd, &c), outdated)
 	}
 	return cmd
 }

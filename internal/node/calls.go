@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/server/activity"
 )
 
 // These are the questions that nodes ask each other about their copies of the data. They pass by the
@@ -22,6 +24,7 @@ const (
 	askKeys
 	askLoan
 	askServes
+	askLoad
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -62,6 +65,17 @@ func (c *calls) Values(ctx context.Context, name string, kvs []*entry.KeyValue) 
 		values = append(values, r.Bytes())
 	}
 	return values, r.Finish()
+}
+
+// meterOf returns the way to another node's meter.
+func (c *calls) meterOf(name string) activity.Source {
+	return func(ctx context.Context, seconds int) (activity.Reading, error) {
+		answer, err := c.transport.Call(ctx, name, binary.AppendUvarint([]byte{askLoad}, uint64(seconds)))
+		if err != nil {
+			return activity.Reading{}, err
+		}
+		return activity.DecodeReading(answer)
+	}
 }
 
 // findChunk returns a chunk's object from this node or any other, or else nil.
@@ -178,6 +192,10 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		}
 	case askKeys:
 		answer = (*member)(c).keyReport().encode()
+	case askLoad:
+		if seconds := r.Uvarint(); r.Finish() == nil {
+			answer = c.API.Meter.Read(int(min(seconds, activity.SecondsMax))).Encode()
+		}
 	case askServes:
 		answer = codec.AppendBool(nil, (*member)(c).serves())
 	case askStays:

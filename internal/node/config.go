@@ -79,6 +79,7 @@ func DefaultConfig() Config {
 	}
 	c.Policy.SnapshotBytes = archive.DefaultSnapshotBytes
 	c.API.MaxTxnOps, c.API.MaxRequestBytes = etcdapi.DefaultMaxTxnOps, frontend.DefaultMaxRequestBytes
+	c.API.SlowCall = etcdapi.DefaultSlowCall
 	c.Watch.ProgressInterval = watch.DefaultProgressInterval
 	return c
 }
@@ -140,6 +141,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--memory-bytes %d: must be at least %dMiB", c.MemoryBytes, memoryBytesMin/mib)
 	case p.ChunkBytes < 0 || p.BacklogBytes < 0 || p.RecentBytes < 0 || c.QuotaBytes < 0:
 		return errors.New("--chunk-bytes, --backlog-bytes, --recent-bytes and --quota-backend-bytes must not be negative")
+	case c.API.SlowCall < 0:
+		return errors.New("--slow-call must not be negative")
 	case c.CacheBytes < 0 || c.API.MaxTxnOps < 0 || c.API.MaxRequestBytes < 0:
 		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
 	case c.API.ClientCertAuth && c.ClientTLS.TrustedCAFile == "":

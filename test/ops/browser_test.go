@@ -109,6 +109,11 @@ func (b *browser) await(selector, want string) {
 	}))
 }
 
+func (b *browser) click(selector string) {
+	b.call("Page.bringToFront", nil, nil)
+	b.call("Runtime.evaluate", object{"expression": fmt.Sprintf(`document.querySelector(%q).click()`, selector)}, nil)
+}
+
 func (b *browser) photograph(path, scheme string) {
 	b.call("Emulation.setEmulatedMedia", object{"features": []object{{"name": "prefers-color-scheme", "value": scheme}}}, nil)
 	var picture struct{ Data []byte }

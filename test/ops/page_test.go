@@ -112,3 +112,27 @@ func (p *photoShoot) finish(page *browser) {
 	page.photograph(filepath.Join(*pictureDir, "status-dark.png"), "dark")
 	must(p.t, p.load.Wait())
 }
+
+func TestPageNamesTheBusiestKeyAsTextUntilCallersNeedCredentials(t *testing.T) {
+	const key = `/jobs/<img src=x onerror=document.body.remove()>`
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
+	writer := clustertest.Client(t, c.Endpoints()[1])
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = writer.Put(ctx, key, "value") // until it needs credentials
+		}
+	}()
+	page := openBrowser(t, "http://"+c.Nodes()[0].HTTPAddress)
+	page.await("#health", "healthy")
+	page.click("#busiest summary")
+	page.await("#top-note", "The means of the last 3 s")
+	page.await("#top", key)
+
+	_, err := writer.UserAdd(ctx, "root", "secret")
+	must(t, err)
+	_, err = writer.UserGrantRole(ctx, "root", "root")
+	must(t, err)
+	_, err = writer.AuthEnable(ctx)
+	must(t, err)
+	page.await("#top-note", "only to callers with credentials")
+}

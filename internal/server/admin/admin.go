@@ -1,7 +1,7 @@
 // Package admin is a node's HTTP port for operators: metrics, health checks and
 // the status page. It answers from before the node has reached its bucket until
-// the node has stopped. It changes nothing, takes none of the node's locks, and
-// is never shown a key, a value or a secret.
+// the node has stopped. It changes nothing, takes none of the node's locks, and is never
+// shown a value or a secret. It names keys and users only as far as the client port would.
 package admin
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/history"
@@ -89,6 +90,8 @@ type Sources struct {
 	Records func(ctx context.Context) ([]head.Node, error)
 	// Calls, unless it is nil, counts the clients' calls.
 	Calls func() []grpcserver.Counts
+	// Top, unless it is nil, ranks callers and keys for someone without credentials, if they may see that.
+	Top func(_ context.Context, overLoopback bool, _ activity.TopRequest) (activity.Top, error)
 	// History, unless it is nil, says what that holds in memory.
 	History func() history.Memory
 	// Checkpoint, unless it is nil, returns the bytes of its files, and those that the log holds for it.
@@ -146,7 +149,8 @@ func Start(l net.Listener, config Config) *Server {
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET /serving", s.serveServing)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /status", s.serveCluster)
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, s.Survey(r.Context())) })
+	mux.HandleFunc("GET /top", s.serveTop)
 	mux.HandleFunc("GET "+status.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.report(s.currentState())) })
 	mux.HandleFunc("GET /", servePage)
 	if config.Routes != nil {
@@ -239,12 +243,13 @@ func (s *Server) serveServing(w http.ResponseWriter, _ *http.Request) {
 
 func holds(condition func() bool) bool { return condition != nil && condition() }
 
-func (s *Server) serveCluster(w http.ResponseWriter, r *http.Request) {
-	records := s.nodeRecords(r.Context())
-	ctx, cancel := context.WithTimeout(r.Context(), surveyTimeout)
+// Survey describes the cluster, by this node's head and whichever nodes answer.
+func (s *Server) Survey(ctx context.Context) status.Cluster {
+	records := s.nodeRecords(ctx)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	v := s.currentState()
-	writeJSON(w, status.Survey(ctx, v.Head, records, s.report(v)))
+	return status.Survey(ctx, v.Head, records, s.report(v))
 }
 
 // nodeRecords makes do with old records while the bucket is in trouble, which is

@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
+	"github.com/cairn-kv/cairn/internal/server/operator"
 )
 
 // A rule says whether a state allows a caller something. It is asked only while
@@ -54,7 +55,8 @@ func ruleForMethod(method string) rule {
 		return nil
 	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
 		pb.Lease_LeaseLeases_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName,
-		pb.Maintenance_Alarm_FullMethodName, requestid.ResolvePath:
+		pb.Maintenance_Alarm_FullMethodName, requestid.ResolvePath,
+		operator.Top.Path(), operator.Usage.Path(), operator.Status.Path():
 		return anyUser
 	}
 	return rootOnly

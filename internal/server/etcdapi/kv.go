@@ -109,6 +109,7 @@ func (s *Server) viewAt(ctx context.Context, known *store.State, revision int64)
 		return known, nil
 	}
 	if !grpcserver.InHurry(ctx) {
+		defer grpcserver.CountSince(ctx, grpcserver.Bucket, time.Now())
 		return s.history.At(ctx, revision)
 	}
 	if state := s.history.AtHand(revision); state != nil {
@@ -137,6 +138,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	case store.Filtered(r):
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 	}
+	grpcserver.CallOf(stream.Context()).Subject = r
 	state, view, err := s.read(stream.Context(), r.Revision, r.Serializable, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return err
@@ -149,6 +151,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 		if resumable {
 			part.Header = s.header(revision)
 		}
+		defer grpcserver.CountSince(stream.Context(), grpcserver.Sending, time.Now())
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: part})
 	}
 	hold := s.history.Hold(view)

@@ -77,6 +77,7 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 	if !w.prepare(ctx) || s.allow(ctx, &w.write) != nil {
 		return nil
 	}
+	rpc.Subject = w.request
 	units, cheap := s.unitsOf(&w.write.Command)
 	if !cheap {
 		return nil
@@ -190,6 +191,7 @@ func (s *Server) beginRead(rpc *grpcserver.Call, now time.Time) *promptRead {
 	}
 	r.over.Store(r.request.Serializable)
 	r.call.InitRead(&r.trip)
+	rpc.Subject = &r.request
 	rpc.Suspend(r, r.until)
 	return r
 }

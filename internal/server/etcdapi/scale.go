@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -36,6 +37,7 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 		if hurried {
 			return s.loadNoWait(kvs)
 		}
+		defer grpcserver.CountSince(ctx, grpcserver.Bucket, time.Now())
 		return source(ctx, kvs)
 	}
 	// Whatever the limit, there is room for a key or two.

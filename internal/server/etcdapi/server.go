@@ -27,7 +27,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -38,6 +41,8 @@ const (
 	DefaultMaxTxnOps = 128
 	// DefaultReadTimeout is shorter: etcd's clients try a read elsewhere.
 	DefaultReadTimeout = 7 * time.Second
+	// DefaultSlowCall is what `cairn serve` gives Options.SlowCall. It is longer than most takeovers.
+	DefaultSlowCall = 300 * time.Millisecond
 	// DefaultRenewalOverlap is many trips to the leader, and a small part of the shortest key lease.
 	DefaultRenewalOverlap = 200 * time.Millisecond
 )
@@ -62,6 +67,17 @@ type Options struct {
 	LacksBucket func() bool
 	// Trouble, if not nil, says what is wrong with the node or its cluster. It is called for every write.
 	Trouble func() (texts []string, stopsWrites bool)
+	// SlowCall, unless it is 0, is the time from which a call is logged as slow.
+	SlowCall time.Duration
+	// Meter, if not nil, is the one to run and feed. MeterOf, if not nil, reads another node's.
+	Meter   *activity.Meter
+	MeterOf func(node string) activity.Source
+	// LogsNoNames keeps keys and users out of that log.
+	LogsNoNames bool
+	// NeedsCertificate says that TLS turns away a client without one.
+	NeedsCertificate bool
+	// Survey, if not nil, describes the cluster.
+	Survey func(context.Context) status.Cluster
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
 	// ObserveWrite, if not nil, is called as each write that was given to a Batcher's Start ends.
@@ -87,6 +103,10 @@ type Server struct {
 	batcher Batcher // is backend, or nil
 	history *history.History
 	hub     *watch.Hub
+
+	meter    *activity.Meter
+	slowLog  *activity.SlowLog
+	operator operatorService
 
 	health  *health.Server
 	renewer renewer
@@ -134,10 +154,11 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		o.ObserveWrite = func(time.Time, error) {}
 	}
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
+	s.meter, s.slowLog, s.operator = cmp.Or(o.Meter, activity.NewMeter()), activity.NewSlowLog(), newOperatorService(s)
 	s.Frontend = frontend.New(frontend.Options{
 		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone,
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,
-		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet,
+		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)
 	s.options, s.running = o, s.Running()
 	s.stalled.Store(new(make(chan struct{})))
@@ -154,6 +175,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	healthpb.RegisterHealthServer(s, s.health)
 	s.RegisterService(&resolveService, s)
 	s.RegisterService(&importService, s)
+	s.RegisterService(s.operator.describe(), nil)
 	s.Prompt(s.screen, s.begin, promptMethods...)
 	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
 		s.batcher.OnFinished(tripsFinished)
@@ -172,6 +194,8 @@ func (s *Server) Serve(l net.Listener) error {
 	go s.useWatchersTokens()
 	go s.checkFreshness()
 	go s.checkBackend()
+	go s.meter.Run(s.running, s.meterLags)
+	go s.slowLog.Run(s.running, s.options.Logger)
 	go s.tendDoor()
 	return s.Frontend.Serve(l)
 }
@@ -198,6 +222,9 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if isObserved(request) {
+		grpcserver.CallOf(ctx).Subject = request
+	}
 	leaderless := s.leaderlessFor(ctx)
 	if err := s.admit(ctx, info.FullMethod, request, leaderless); err != nil {
 		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)

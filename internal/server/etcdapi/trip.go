@@ -89,6 +89,7 @@ func (s *Server) endTrip(ctx context.Context, t *trip) (store.Result, error) {
 	if !t.over.Load() {
 		t.starting.Wait()
 	}
+	t.rpc.Count(grpcserver.Quorum, time.Since(t.began)-t.rpc.Waited(grpcserver.Quorum)) // a call may come here twice
 	switch {
 	case t.over.Load():
 	case s.batcher == nil:

@@ -112,7 +112,11 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 	defer w.clearPieces()
 	w.encodeHead()
 	w.pieces, _, _ = w.stream.AppendEvents(w.ctx, w.pieces, r.Events)
-	return w.TryWrite(w.pieces...)
+	sent := w.TryWrite(w.pieces...)
+	if sent {
+		w.meterEvents(r)
+	}
+	return sent
 }
 
 func (w *watchSender) send(r *watch.Response) error {
@@ -133,6 +137,7 @@ func (w *watchSender) send(r *watch.Response) error {
 	if err != nil {
 		return err
 	}
+	w.meterEvents(r)
 	return w.workarounds.AfterRefusal(&w.head)
 }
 

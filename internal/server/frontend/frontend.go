@@ -67,7 +67,7 @@ func New(o Options, unary grpc.UnaryServerInterceptor, stream grpc.StreamServerI
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteHTTP1, ConnState: trackHTTP1}
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
 		Account: s.ClientFor, Prepaid: IsGateways, OverLimit: LimitError, PlainEncoding: extension.Encoding,
-		Vet:   s.vetMessage,
+		Vet: s.vetMessage, Ended: o.CallEnded,
 		Unary: s.Intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		LongHeaders:     func(ctx context.Context) func() { return s.noteLongHeaders(connectionOf(ctx)) },

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
 // The defaults of Options.
@@ -31,6 +32,8 @@ type Options struct {
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
 	ClientCertAuth bool
+	// CallEnded is grpcserver.Options.Ended.
+	CallEnded func(*grpcserver.Call, time.Duration, error)
 	// Exposed says that the process listens beyond loopback, so that its callers need credentials.
 	Exposed bool
 	// AdmitStrangers lets them in without, while authentication is off.

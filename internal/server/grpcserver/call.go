@@ -34,6 +34,7 @@ type Call struct {
 	exchange  *httpExchange // nil for gRPC
 	tally     *tally
 	began     time.Duration // the server's age then
+	Trace
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
 	// IsWrite is a Screen's to set. The call then counts among its account's unsent writes while its response waits for room.
@@ -132,6 +133,7 @@ func (c *Call) run() {
 	defer c.conn.handlers.Done()
 	c.conn.server.started.Add(1)
 	response, err := c.respond()
+	answered := c.conn.server.age()
 	if encoded, is := response.(Encoded); is && err == nil {
 		err = c.Write(encoded)
 	} else if response != nil && err == nil {
@@ -140,7 +142,8 @@ func (c *Call) run() {
 
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if c.finish(err, c.conn.server.age()) {
+	now := c.conn.server.age()
+	if c.Count(Sending, now-answered); c.finish(err, now) {
 		c.conn.flush()
 	}
 }
@@ -157,7 +160,9 @@ func (c *Call) respond() (response any, err error) {
 
 // finish gives back all that a call holds, and ends it. It needs the connection's lock, and reports whether it wrote a frame.
 func (c *Call) finish(err error, now time.Duration) (wrote bool) {
-	c.countEnd(err, now)
+	if c.countEnd(err, now); c.Subject != nil {
+		c.conn.server.options.Ended(c, now-c.began, err)
+	}
 	c.finished.Store(true)
 	c.room.Swap(nil).Release()
 	c.account.Release(quota.Bytes, c.charged)

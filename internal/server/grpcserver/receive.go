@@ -54,6 +54,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 	}
 	c.conn.arrived += int64(len(data))
 	c.tally.receivedBytes.Add(uint64(len(data)))
+	c.ReceivedBytes += len(data)
 	wasIdle := c.prefixed == 0
 	c.halfClosed = last
 	c.noteRequest()

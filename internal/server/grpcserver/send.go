@@ -287,6 +287,7 @@ func (c *Call) writeData(m *outgoing, n int) {
 		conn.writeRepeated(c.id, 0, openingBlock)
 	}
 	c.tally.sentBytes.Add(uint64(n))
+	c.SentBytes += n
 	c.window, conn.window, c.sent = c.window-n, conn.window-n, c.sent+n
 	conn.out = conn.out.withRoom(n + (1+n/frameBytesMax)*frameHeaderBytes)
 	for ; n > 0; n -= frameBytesMax {

@@ -28,7 +28,8 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All are required but HTTP, LongHeaders, Prepaid, PlainEncoding, and Vet if no account is anonymous.
+// Options configures a Server. All are required but HTTP, LongHeaders, Prepaid, PlainEncoding, Vet if no account
+// is anonymous, and Ended if no call has a Subject.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
@@ -42,6 +43,8 @@ type Options struct {
 	Vet    func(_ context.Context, announcedBytes int) error
 	Unary  grpc.UnaryServerInterceptor
 	Stream grpc.StreamServerInterceptor
+	// Ended hears of each call that has a Subject, as it ends. It has the connection's lock, so it must not wait.
+	Ended func(c *Call, took time.Duration, err error)
 	// PlainEncoding names a grpc-encoding that leaves messages as they are.
 	PlainEncoding string
 	// HTTP, if not nil, serves the requests that are not gRPC.

@@ -26,6 +26,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/operator"
 	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
@@ -46,7 +47,7 @@ type method struct {
 	request, response protoreflect.MessageType
 }
 
-// registerServices forwards every method that etcd's own descriptions name, Resolve and Leader. Follow is the proxy's own.
+// registerServices forwards every method that etcd's own descriptions name, Resolve and the operator's questions. Follow is the proxy's own.
 func (p *Proxy) registerServices() {
 	for _, file := range []protoreflect.FileDescriptor{
 		new(pb.RangeRequest).ProtoReflect().Descriptor().ParentFile(),
@@ -62,6 +63,12 @@ func (p *Proxy) registerServices() {
 		ServiceName: requestid.Service,
 		Methods:     []grpc.MethodDesc{{MethodName: requestid.ResolveMethod, Handler: resolve.handleUnary}},
 	}, nil)
+	questions, encoded := &grpc.ServiceDesc{ServiceName: operator.Service}, new(wrapperspb.BytesValue).ProtoReflect().Type()
+	for _, name := range operator.Names {
+		m := method{p, "/" + operator.Service + "/" + name, encoded, encoded}
+		questions.Methods = append(questions.Methods, grpc.MethodDesc{MethodName: name, Handler: m.handleUnary})
+	}
+	p.frontend.RegisterService(questions, nil)
 	p.frontend.Prompt(p.screen, p.begin, promptPaths...)
 	p.frontend.ServeViews(p.monitor.view)
 }

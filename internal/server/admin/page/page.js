@@ -1,15 +1,13 @@
 // The status page asks its node for the cluster's status each second, and plots
-// the differences. What a node says goes into the page only as text.
+// the differences.
 
+import { bytes, element, fill, rounded, whole } from "./show.js";
 import { draw, windowSeconds } from "./plot.js";
 
 const intervalMs = 1000, timeoutMs = 3000;
 
-const whole = n => Math.round(n).toLocaleString("en");
 const short = n => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
-const rounded = n => Number(n.toPrecision(2));
 const duration = s => s < 1 ? `${rounded(s * 1000)} ms` : `${rounded(s)} s`;
-const bytes = n => n < 1e6 ? `${whole(n / 1e3)} KB` : n < 1e9 ? `${whole(n / 1e6)} MB` : `${rounded(n / 1e9)} GB`;
 const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
 const reportsOf = cluster => cluster.nodes.map(node => node.report).filter(Boolean);
 
@@ -54,14 +52,6 @@ function measure(before, after) {
     takeover: after.epoch > before.epoch ? `${after.holder}, epoch ${after.epoch}` : undefined,
   };
 }
-
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), { className });
-  made.append(...children);
-  return made;
-}
-
-const fill = (id, children) => document.getElementById(id).replaceChildren(...children);
 
 function showHealth(tone, textContent) {
   Object.assign(document.getElementById("health"), { className: `pill ${tone}`, textContent });
