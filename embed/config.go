@@ -84,6 +84,8 @@ type ClientTLS struct {
 	ClientCRLFile string
 	// MinVersion is "TLS1.2", the default, or "TLS1.3".
 	MinVersion string
+	// CipherSuites are those allowed with TLS 1.2, by IANA's names, with commas between them. If it is empty, Go chooses.
+	CipherSuites string
 }
 
 // PeerTLS names PEM files for the connections between nodes, which are encrypted even without them.

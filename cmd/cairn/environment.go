@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
@@ -73,10 +74,25 @@ func hasSettingInEnvironment() bool {
 func checkValues(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(f *pflag.Flag) {
 		if err == nil && f.Value.Type() == "string" && !strings.HasSuffix(f.Name, "user") { // a password may have any character
-			err = stray.Check("--"+f.Name, f.Value.String())
+			err = cmp.Or(stray.Check("--"+f.Name, f.Value.String()), checkExpanded(f))
 		}
 	})
 	return err
+}
+
+// unexpanded matches what a shell, systemd or Kubernetes would have replaced: a variable, a leading tilde, or quotes around the whole.
+var unexpanded = regexp.MustCompile(`\$[({]?[A-Za-z_]\w*[)}]?|^~|^".*"$|^'.*'$`)
+
+// checkExpanded refuses such a value for an address that is passed on, or for a directory that would be made. One that exists may have data.
+func checkExpanded(f *pflag.Flag) error {
+	value, isDirectory := f.Value.String(), f.Name == "dir" || strings.HasSuffix(f.Name, "-dir")
+	if !isDirectory && !strings.HasSuffix(f.Name, "advertise") || !unexpanded.MatchString(value) {
+		return nil
+	}
+	if _, err := os.Stat(value); isDirectory && err == nil {
+		return nil
+	}
+	return fmt.Errorf("--%s %q has a variable, a ~ or quotes that nothing has expanded: write the value itself", f.Name, value)
 }
 
 // withinEdits reports whether adding, dropping or changing up to n letters makes b of a.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 )
@@ -44,6 +45,10 @@ func TestAMistypedVariableIsRefusedAndOthersAreNot(t *testing.T) {
 }
 
 func TestAValueWithACharacterThatDoesNotShowIsRefusedByName(t *testing.T) {
+	existing, err := os.MkdirTemp(t.TempDir(), "$STATE")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct{ command, variable, value, says string }{
 		{"serve", "CAIRN_DATA_DIR", "/data\r", `--data-dir ends with '\r'`},
 		{"serve", "CAIRN_DATA_DIR", "/da\u200bta", `--data-dir has '\u200b'`},
@@ -51,6 +56,12 @@ func TestAValueWithACharacterThatDoesNotShowIsRefusedByName(t *testing.T) {
 		{"init", "CAIRN_BUCKET", "s3://cairn/prod ", "a space"},
 		{"backup", "CAIRN_TO", "\u00a0s3://cairn/copy", "--to begins with"},
 		{"serve", "CAIRN_DATA_DIR", "/my d\u00e4ta/\xe4", ""},
+		{"serve", "CAIRN_DATA_DIR", "${STATE}/cairn", "nothing has expanded"},
+		{"serve", "CAIRN_DATA_DIR", "~/cairn", "nothing has expanded"},
+		{"serve", "CAIRN_DATA_DIR", `"cairn"`, "nothing has expanded"},
+		{"serve", "CAIRN_DATA_DIR", existing, ""},
+		{"serve", "CAIRN_CLIENT_ADVERTISE", "http://$(POD_IP):2379", "nothing has expanded"},
+		{"serve", "CAIRN_PEER_ADVERTISE", "[$POD_IP]:2380", "nothing has expanded"},
 		{"serve", "CAIRN_RETENTION", "2h\r", ""},
 		{"undo", "CAIRN_USER", "root:ends in a space ", ""},
 	} {

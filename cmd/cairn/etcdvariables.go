@@ -21,6 +21,7 @@ var etcdSafeguards = map[string]string{
 	"CLIENT_CERT_AUTH":      "client-cert-auth",
 	"CLIENT_CRL_FILE":       "client-crl-file",
 	"TLS_MIN_VERSION":       "tls-min-version",
+	"CIPHER_SUITES":         "cipher-suites",
 	"AUTH_TOKEN_TTL":        "auth-token-ttl",
 	"PEER_CERT_FILE":        "peer-cert-file",
 	"PEER_KEY_FILE":         "peer-key-file",
@@ -30,7 +31,7 @@ var etcdSafeguards = map[string]string{
 	"PEER_CA_FILE":          "peer-trusted-ca-file",
 	"PEER_CLIENT_CERT_AUTH": "peer-trusted-ca-file",
 
-	"AUTH_TOKEN": "", "BCRYPT_COST": "", "CIPHER_SUITES": "", "TLS_MAX_VERSION": "", "HOST_WHITELIST": "",
+	"AUTH_TOKEN": "", "BCRYPT_COST": "", "TLS_MAX_VERSION": "", "HOST_WHITELIST": "",
 	"CLIENT_CERT_ALLOWED_HOSTNAME": "", "PEER_CERT_ALLOWED_CN": "", "PEER_CERT_ALLOWED_HOSTNAME": "", "PEER_CRL_FILE": "",
 }
 

@@ -37,6 +37,7 @@ func proxyCommand() *cobra.Command {
 			if _, given := os.LookupEnv("GOMAXPROCS"); !given && runtime.GOMAXPROCS(0) > proxyProcessorsMax {
 				runtime.GOMAXPROCS(proxyProcessorsMax)
 			}
+			outliveHangups(logger)
 			p, err := proxy.Listen(cfg, logger)
 			if err != nil {
 				return err

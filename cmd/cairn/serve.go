@@ -37,6 +37,7 @@ func serveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			outliveHangups(logger)
 			if err := completeConfig(&cfg, cmd.Flags()); err != nil {
 				return err
 			}
@@ -127,6 +128,7 @@ func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
 	flags.StringVar(&tls.ClientCRLFile, "client-crl-file", "", "list of revoked client certificates")
 	flags.StringVar(&tls.MinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3, for clients")
+	flags.StringVar(&tls.CipherSuites, "cipher-suites", "", "the only ones that clients may use with TLS 1.2, with commas between them (default: Go's)")
 }
 
 func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {

@@ -21,6 +21,7 @@ type Options struct {
 	// ClientCRLFile lists certificates that have been revoked. It may be DER.
 	ClientCRLFile string
 	MinVersion    string // "TLS1.2", the default, or "TLS1.3"
+	CipherSuites  string // for TLS 1.2, with commas between them; empty for Go's default
 }
 
 var versions = map[string]uint16{"": tls.VersionTLS12, "TLS1.2": tls.VersionTLS12, "TLS1.3": tls.VersionTLS13}
@@ -40,8 +41,11 @@ func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 	case o.ClientCRLFile != "" && o.TrustedCAFile == "":
 		return nil, errors.New("--client-crl-file needs --trusted-ca-file")
 	}
-	s := &server{minVersion: versions[o.MinVersion], logger: logger}
-	var err error
+	suites, err := o.cipherSuites()
+	if err != nil {
+		return nil, err
+	}
+	s := &server{minVersion: versions[o.MinVersion], suites: suites, logger: logger}
 	if s.pair, err = FollowPair("--cert-file and --key-file", o.CertFile, o.KeyFile, logger); err != nil {
 		return nil, err
 	}
@@ -64,6 +68,7 @@ func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 // A server follows each kind of file apart, so that a half-replaced key holds up no revocation.
 type server struct {
 	minVersion uint16
+	suites     []uint16
 	logger     *slog.Logger
 	pair       *Followed[tls.Certificate]
 	cas        *Followed[CAs]         // may be nil
@@ -109,6 +114,7 @@ func (s *server) current(*tls.ClientHelloInfo) (*tls.Config, error) {
 	s.made, s.config = now, &tls.Config{
 		Certificates: []tls.Certificate{*now.pair},
 		MinVersion:   s.minVersion,
+		CipherSuites: s.suites,
 		// Whoever offers both may have come for gRPC, and the JSON gateway works over either.
 		NextProtos: []string{"h2", "http/1.1"},
 		// A resumed session would outlive the trust that it was made under.

@@ -96,7 +96,10 @@ func FollowPair(flags, certFile, keyFile string, logger *slog.Logger) (*Followed
 			return nil, fmt.Errorf("%s: %w", certFile, err)
 		}
 		pair, err := tls.X509KeyPair(withoutBOM(contents[0]), withoutBOM(contents[1]))
-		return &pair, err
+		if err != nil {
+			return nil, explainPair(certFile, keyFile, contents[0], contents[1], err)
+		}
+		return &pair, nil
 	}, certFile, keyFile)
 	f.disk.Timeout = pairTimeout
 	return f, err
@@ -119,7 +122,9 @@ func FollowCAs(flag, path string, logger *slog.Logger) (*Followed[CAs], error) {
 		for _, ca := range all {
 			cas.Pool.AddCert(ca)
 		}
-		if cas.all == nil {
+		if form := formOf(contents[0]); cas.all == nil && form != "" {
+			return nil, fmt.Errorf("%s %s", path, form)
+		} else if cas.all == nil {
 			return nil, fmt.Errorf("no certificate in %s, which must be PEM", path)
 		}
 		return cas, nil
