@@ -224,6 +224,9 @@ func (p *process) write(x *write, timeout time.Duration) {
 		proposal.Command = store.Command{Kind: store.KindFence}
 	}
 	if w.packs && (x.number%4 == 0 || !x.inDoubt) { // so the copies of one write may differ
+		if p.shown != nil && w.valueBytes >= entry.PackedBytesMin {
+			proposal.Command = proposal.Command.WithoutStaleValues(p.shown)
+		}
 		proposal.Command = proposal.Command.Packed(new([]byte))
 	}
 	p.submit(replica.NewWrite(proposal), timeout, func(v store.Result, err error) {

@@ -13,8 +13,8 @@ const (
 	sampleEvery = 128
 	// neighboursBytes of those are kept. It is half of what a stream between nodes refers back to.
 	neighboursBytes = 32 << 10
-	// A value of over loneBytesMin has little use for its neighbours.
-	loneBytesMin = 2 * neighboursBytes
+	// LoneBytesMin is the shortest value that has little use for its neighbours.
+	LoneBytesMin = 2 * neighboursBytes
 	// Values are better left to their neighbours if those save one part in sharedShareMin of the plain bytes.
 	// That is a twenty-fifth for the benchmark's text, and a seventh to a third for Kubernetes' objects.
 	sharedShareMin = 11
@@ -36,10 +36,7 @@ type Gauge struct {
 }
 
 // Count notes a value, and reports whether PacksWellAlone should be asked about it. It is quick.
-func (g *Gauge) Count(value []byte) bool {
-	if len(value) >= loneBytesMin {
-		return true
-	}
+func (g *Gauge) Count() bool {
 	if n := g.counted.Add(1); n <= memory || n%sampleEvery == 0 {
 		g.due.Store(true)
 		return true
@@ -49,9 +46,6 @@ func (g *Gauge) Count(value []byte) bool {
 
 // PacksWellAlone reports whether a value is likely to gain little from its neighbours. It may take it as a sample.
 func (g *Gauge) PacksWellAlone(value []byte) bool {
-	if len(value) >= loneBytesMin {
-		return true
-	}
 	if g.due.Load() && g.due.Swap(false) && g.mu.TryLock() {
 		g.sample(value[:min(len(value), neighboursBytes/2)])
 		g.mu.Unlock()

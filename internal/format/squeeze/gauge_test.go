@@ -19,7 +19,7 @@ func TestTheGaugeFollowsWhatValuesHaveInCommon(t *testing.T) {
 	packedOf := func(common []byte, own int) (packed int) {
 		for i := range 40 * sampleEvery {
 			value := append(words(own), common...)
-			if g.Count(value) && g.PacksWellAlone(value) && i >= 40*sampleEvery-1000 {
+			if g.Count() && g.PacksWellAlone(value) && i >= 40*sampleEvery-1000 {
 				packed++
 			}
 		}
@@ -31,9 +31,6 @@ func TestTheGaugeFollowsWhatValuesHaveInCommon(t *testing.T) {
 	}
 	if n := packedOf(common, 50); n != 0 {
 		t.Errorf("%d values that are half alike are packed", n)
-	}
-	if huge := make([]byte, loneBytesMin); !g.Count(huge) || !g.PacksWellAlone(huge) {
-		t.Error("a value that is longer than any window is left to its neighbours")
 	}
 	if n := packedOf(nil, 100); n != 1000 {
 		t.Errorf("once they are unlike again, %d are packed", n)

@@ -33,8 +33,12 @@ const (
 	kindEnd
 )
 
-// These are added to KindTxn on the wire if a Revision follows, and if the length of the plain transaction does.
-const kindHasRevision, kindPacked = 0x80, 0x40
+// These are added to KindTxn on the wire.
+const (
+	kindHasRevision = 0x80 // a Revision follows
+	kindPacked      = 0x40 // the length of the plain transaction follows
+	kindStale       = 0x20
+)
 
 // A Command is a request that only the leader can decide.
 //
@@ -56,6 +60,7 @@ type Command struct {
 	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
 	// plainBytes is 0 unless Txn's values are packed (see packed.go), and is then what TxnBytes was before.
 	plainBytes int
+	stale      bool // Txn's compares are known to fail: see stale.go
 }
 
 // A Renewal is one caller's part of a KindRenew.
@@ -109,7 +114,7 @@ func (c *Command) TxnBytes() int {
 // Append appends c's encoding, which runs to the end of whatever contains it.
 func (c Command) Append(b []byte) []byte {
 	hasRevision := c.Kind == KindTxn && c.Revision != 0
-	if b = append(b, byte(c.Kind)|flag(hasRevision, kindHasRevision)|flag(c.isPacked(), kindPacked)); hasRevision {
+	if b = append(b, byte(c.Kind)|flag(hasRevision, kindHasRevision)|flag(c.isPacked(), kindPacked)|flag(c.stale, kindStale)); hasRevision {
 		b = appendInt(b, c.Revision)
 	}
 	if c.isPacked() {
@@ -150,8 +155,8 @@ func (c Command) Append(b []byte) []byte {
 func DecodeCommand(b []byte) (Command, error) {
 	r := codec.NewReader(b)
 	c := Command{Kind: Kind(r.Byte())}
-	if flags := c.Kind & (kindHasRevision | kindPacked); c.Kind&^flags == KindTxn {
-		if c.Kind = KindTxn; flags&kindHasRevision != 0 {
+	if flags := c.Kind & (kindHasRevision | kindPacked | kindStale); c.Kind&^flags == KindTxn {
+		if c.Kind, c.stale = KindTxn, flags&kindStale != 0; flags&kindHasRevision != 0 {
 			c.Revision = readInt(&r)
 		}
 		if flags&kindPacked != 0 {

@@ -51,8 +51,8 @@ func (c Command) Packed(scratch *[]byte) Command {
 	if c.Kind != KindTxn || c.isPacked() {
 		return c
 	}
-	p := txnPacker{values: (*scratch)[:0]}
-	txn := p.txn(c.Txn)
+	p := valuePacker{values: (*scratch)[:0]}
+	txn := txnRewriter{p.value}.txn(c.Txn)
 	if *scratch = p.values; !p.shrunk {
 		return c
 	}
@@ -65,17 +65,16 @@ func (c Command) Packed(scratch *[]byte) Command {
 	return c
 }
 
-// A txnPacker copies as much of a transaction as it must to give its puts other values.
-type txnPacker struct {
-	values []byte
-	shrunk bool
+// A txnRewriter copies as much of a transaction as it must to give its puts other values.
+type txnRewriter struct {
+	value func(old []byte) []byte
 }
 
-func (p *txnPacker) txn(txn *pb.TxnRequest) *pb.TxnRequest {
+func (p txnRewriter) txn(txn *pb.TxnRequest) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: txn.GetCompare(), Success: p.ops(txn.GetSuccess()), Failure: p.ops(txn.GetFailure())}
 }
 
-func (p *txnPacker) ops(ops []*pb.RequestOp) []*pb.RequestOp {
+func (p txnRewriter) ops(ops []*pb.RequestOp) []*pb.RequestOp {
 	own := make([]*pb.RequestOp, len(ops))
 	for i, op := range ops {
 		if r := op.GetRequestPut(); len(r.GetValue()) > 0 {
@@ -89,7 +88,13 @@ func (p *txnPacker) ops(ops []*pb.RequestOp) []*pb.RequestOp {
 	return own
 }
 
-func (p *txnPacker) value(plain []byte) []byte {
+// A valuePacker gives the puts of a packed command their values.
+type valuePacker struct {
+	values []byte
+	shrunk bool
+}
+
+func (p *valuePacker) value(plain []byte) []byte {
 	start := len(p.values)
 	if len(plain) >= entry.PackedBytesMin {
 		id := entry.NameOf(plain)

@@ -94,3 +94,37 @@ func TestADecisionUnpacksLittleAndLeavesTheRestToALoader(t *testing.T) {
 		t.Errorf("a value that unpacks to other bytes gives %+v", v)
 	}
 }
+
+func TestAValueIsDroppedOnlyIfItsCompareCanNeverHold(t *testing.T) {
+	l := newLeader()
+	l.do(put("a", "at 2"))
+	l.do(put("gone", "at 3"))
+	l.do(put("a", "at 4"))
+	l.do(DeleteRange(&pb.DeleteRangeRequest{Key: []byte("gone")}))
+	behind := l.State
+	l.do(put("a", "at 6"))
+	l.do(put("new", "at 7"))
+	for _, c := range []struct {
+		key      string
+		revision int64
+		dropped  bool
+	}{{"a", 2, true}, {"gone", 3, true}, {"a", 5, true}, {"a", 4, false}, {"a", 6, false}, {"new", 7, false}, {"gone", 0, false}, {"a", 0, false}} {
+		whole := swap([]byte(c.key), c.revision, []byte(packable("v")))
+		whole.Txn.Failure = put("loser", packable("l")).Txn.Success
+		encoded := whole.WithoutStaleValues(behind).Append(nil)
+		if len(encoded) < 2*len(packable("v")) != c.dropped {
+			t.Errorf("%+v takes %d bytes", c, len(encoded))
+		}
+		sent, err := DecodeCommand(encoded)
+		want, wantBody := l.Decide(Proposal{Command: whole}, l.now)
+		if got, body := l.Decide(Proposal{Command: sent.Packed(new([]byte))}, l.now); err != nil || got.Succeeded != want.Succeeded ||
+			entry.Next(entry.Origin, 1, l.now, *body).Position != entry.Next(entry.Origin, 1, l.now, *wantBody).Position {
+			t.Errorf("%+v gives %+v, want %+v: %v", c, got, want, err)
+		}
+	}
+
+	// A leader that has gone back in time still does not write the empty value.
+	if v, body := behind.Decide(Proposal{Command: swap([]byte("a"), 4, []byte(packable("v"))).WithoutStaleValues(l.State)}, l.now); v.Succeeded || body != nil {
+		t.Errorf("it gives %+v", v)
+	}
+}

@@ -198,7 +198,7 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 // submitThroughFlood is the Backend's Submit, and then resubmit if that is called for.
 func (s *Server) submitThroughFlood(ctx context.Context, p store.Proposal) (store.Result, error) {
 	began := time.Now()
-	s.packer.packIfWanted(&p.Command)
+	s.packer.prepare(&p.Command)
 	v, err := s.backend.Submit(ctx, p)
 	if turnedAway(v, err) {
 		return s.resubmit(ctx, p, began, v)

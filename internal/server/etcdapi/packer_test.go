@@ -44,3 +44,17 @@ func TestAValueIsPackedOnArrivalAndNoClientSeesThat(t *testing.T) {
 		}
 	}
 }
+
+func TestALightLoadBetweenZonesIsLeftToTheStreams(t *testing.T) {
+	n := apitest.NewNode(t)
+	kv := serveFaulty(t, apitest.Faulty{Node: n}, etcdapi.Options{Zone: "x"}).kv()
+	for size, want := range map[int]bool{7000: false, 100_000: true} {
+		wrote, err := kv.Put(t.Context(), &pb.PutRequest{Key: []byte("k"), Value: make([]byte, size)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if records, _ := n.History.Recent(wrote.Header.Revision); records[0].Changes[0].Value.Packed() != want {
+			t.Errorf("a value of %d bytes is packed: %v", size, !want)
+		}
+	}
+}

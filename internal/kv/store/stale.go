@@ -1,0 +1,38 @@
+package store
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A key never gets back a revision that it has lost. So a node can often tell that a compare-and-set will fail, and
+// need neither pack nor send its value. That keeps the losers of a busy key from slowing everyone, and so losing again.
+
+// WithoutStaleValues returns a command that decides as c does, without the values of its success branch, if a
+// committed state shows that its compares can never hold. The leader then takes that for granted.
+func (c Command) WithoutStaleValues(committed *State) Command {
+	if c.Kind != KindTxn || c.isPacked() || !slices.ContainsFunc(c.Txn.Compare, committed.rulesOut) {
+		return c
+	}
+	// The puts stay, since the leader checks the caller's right to make them.
+	p := txnRewriter{value: func([]byte) []byte { return nil }}
+	encoded, err := proto.Marshal(&pb.TxnRequest{Compare: c.Txn.Compare, Success: p.ops(c.Txn.Success), Failure: c.Txn.Failure})
+	bare, ok := decodeAnyTxn(encoded)
+	if err != nil || !ok {
+		return c
+	}
+	c.Txn, c.encoded, c.stale = bare.Txn, encoded, true
+	return c
+}
+
+// rulesOut reports whether c asks for a revision that its key has had, if ever, before s.
+func (s *State) rulesOut(c *pb.Compare) bool {
+	revision := c.GetModRevision()
+	if c.Target != pb.Compare_MOD || c.Result != pb.Compare_EQUAL || len(c.RangeEnd) > 0 || revision <= 0 || revision > s.Revision() {
+		return false
+	}
+	kv := s.Get(c.Key)
+	return kv == nil || kv.ModRevision != revision
+}
