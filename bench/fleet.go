@@ -23,6 +23,7 @@ type fleet struct {
 	shift
 	systems     []string
 	connections int
+	timeline    bool
 }
 
 func fleetCommand() *cobra.Command {
@@ -31,6 +32,7 @@ func fleetCommand() *cobra.Command {
 	f.addSystemFlags(cmd)
 	flags := cmd.Flags()
 	f.addFlags(flags)
+	f.addTimelineFlag(flags)
 	f.load.StockClient, flags.Lookup("stock-client").DefValue = false, "false"
 	flags.StringSliceVar(&f.systems, "systems", []string{system.Cairn}, "what to measure, in order; a name may be repeated")
 	flags.IntVar(&f.connections, "watch-connections", 0, "how many connections the watchers share (default 3,000 times --audience)")
@@ -52,7 +54,7 @@ func (f *fleet) run(ctx context.Context) error {
 		if err := f.withSystem(ctx, name, f.rate*f.duration.Seconds(), func(s *system.System) error {
 			return f.withGenerator(ctx, s.Endpoints, func(g *load.Generator, loading time.Duration) error {
 				log.Printf("  loaded in %.1f s", loading.Seconds())
-				return f.measure(ctx, s, g)
+				return f.withTimeline(ctx, s, g, func() error { return f.measure(ctx, s, g) })
 			})
 		}); err != nil {
 			return err

@@ -36,6 +36,7 @@ func targetCommand() *cobra.Command {
 	t.addSystemFlags(cmd)
 	flags := cmd.Flags()
 	t.addFlags(flags)
+	t.addTimelineFlag(flags)
 	t.scale, flags.Lookup("scale").DefValue = 10, "10"
 	t.load.StockClient, flags.Lookup("stock-client").DefValue = false, "false"
 	t.system.Cairn.Zones, flags.Lookup("zones").DefValue = []string{"x", "y", "z"}, "[x,y,z]"
@@ -59,12 +60,13 @@ func (t *target) run(ctx context.Context) error {
 	if err := t.shapeFleet(); err != nil {
 		return err
 	}
+	t.load.FillInBatches = true
 	t.anyDisk = true // shapeFleet has the better estimate
 	t.system.Cairn.Flags = append([]string{"--memory-bytes=16GiB", "--quota-backend-bytes=100GiB"}, t.system.Cairn.Flags...)
 	err := t.withSystem(ctx, system.Cairn, 0, func(s *system.System) error {
 		return t.withGenerator(ctx, s.Endpoints, func(g *load.Generator, loading time.Duration) error {
 			log.Printf("  loaded in %.1f s", loading.Seconds())
-			return t.measureThenKill(ctx, s, g)
+			return t.withTimeline(ctx, s, g, func() error { return t.measureThenKill(ctx, s, g) })
 		})
 	})
 	if err == nil {

@@ -63,7 +63,8 @@ func (g *Generator) writeJob(w *write) error {
 	if !r.Delete {
 		r.Value = g.Fleet.AppendValue(r.Value[:0], w.key, g.ledger.tag(w))
 	}
-	w.sent, w.attempts = g.Now(), 1
+	w.sent.Store(int64(g.Now()))
+	w.attempts = 1
 	err := g.callNoting(pb.KV_Txn_FullMethodName, r, r, g.AttemptTimeout, &repeated, false)
 	switch {
 	case err != nil:

@@ -85,7 +85,7 @@ func (r *Record) Summary() Summary {
 	var lastWatcher, broadcast, confirm, lag, reads []time.Duration
 	for _, w := range r.writes {
 		confirmed := time.Duration(w.confirmed.Load())
-		confirm, lag = append(confirm, confirmed-w.due), append(lag, w.sent-w.due)
+		confirm, lag = append(confirm, confirmed-w.due), append(lag, time.Duration(w.sent.Load())-w.due)
 		if delivered := time.Duration(w.delivered.Load()); delivered != 0 {
 			lastWatcher = append(lastWatcher, delivered-w.due)
 			if w.key == r.settings {

@@ -37,7 +37,7 @@ func TestOnlyFirstValuesAreCut(t *testing.T) {
 	cut := tenth.WithFirstValuesWithin(100e6)
 	var first, later int
 	for k := range Key(cut.Keys()) {
-		first, later = first+cut.size(k, Tag(k+1)), later+cut.size(k, Tag(cut.Keys()+1))
+		first, later = first+cut.Size(k, Tag(k+1)), later+cut.Size(k, Tag(cut.Keys()+1))
 	}
 	within(t, "first values", float64(first), 99.9e6, 100e6)
 	within(t, "later values", float64(later), float64(tenth.Bytes()), float64(tenth.Bytes()))

@@ -27,7 +27,7 @@ func (f *Fleet) AppendValue(b []byte, k Key, tag Tag) []byte {
 
 // IsValue reports whether value is, byte for byte, what its tag gave to k.
 func (f *Fleet) IsValue(k Key, value []byte) bool {
-	if len(value) != f.size(k, TagOf(value)) {
+	if len(value) != f.Size(k, TagOf(value)) {
 		return false
 	}
 	status, specification := f.parts(k, TagOf(value))
@@ -43,7 +43,8 @@ func TagOf(value []byte) Tag {
 	return Tag(binary.LittleEndian.Uint64(value))
 }
 
-func (f *Fleet) size(k Key, tag Tag) int {
+// Size returns the length of the value that the write called tag gives to k.
+func (f *Fleet) Size(k Key, tag Tag) int {
 	if isFirst := int(uint32(tag)) <= f.Keys(); isFirst {
 		return min(int(f.sizes[k]), f.firstBytesMax)
 	}
@@ -56,7 +57,7 @@ func (f *Fleet) parts(k Key, tag Tag) (status, specification []byte) {
 		source = f.corpus.noise
 	}
 	cut := func(seed uint64, n int) []byte { return source[scramble(seed)%uint64(len(source)-n):][:n] }
-	size := f.size(k, tag) - tagBytes
+	size := f.Size(k, tag) - tagBytes
 	changed := min(size, max(statusBytesMin, size/statusFraction))
 	return cut(uint64(tag), changed), cut(^uint64(k), size-changed)
 }
