@@ -130,7 +130,10 @@ func TestALargeRevisionsEventsAreSharedForAsLongAsTheyAreHeld(t *testing.T) {
 
 func TestWideWatchesTakeTurnsAtSkippingTheirPast(t *testing.T) {
 	run(t, historytest.Options{}, Options{}, func(r rig) {
-		putAll(r.Node, descending("a", 100)...)
+		putAll(r.Node, descending("a", 2*skipKeysFree)...)
+		for range joinChangesMax { // a shorter past is not worth a turn
+			r.Put("other", "")
+		}
 		settle() // for the index
 		account := quota.NewLedger(quota.Limits{}).User("user")
 		wide, narrow := r.connect(), r.connect()

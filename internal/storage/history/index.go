@@ -26,6 +26,10 @@ const (
 	// Fewer are not worth saving on, and a watch that resumes skips only as far as the index goes.
 	batchWaitMax      = 500 * time.Millisecond
 	batchRevisionsMin = 1024
+	// freshenWaitMax is about what the largest batch takes.
+	freshenWaitMax = 100 * time.Millisecond
+	// A batch takes the lock for so many keys at a time. Among thousands of readers, each time is slow.
+	keysPerLock = 64
 )
 
 // A keyIndex knows which revisions changed each key. Adding a change twice is
@@ -51,19 +55,28 @@ type keyIndex struct {
 // addBatch adds all the changes from x.through on, up to a later revision. In the order of the keys,
 // each finds its way and its block in the processor's cache, where the one before has left them.
 func (x *keyIndex) addBatch(batch *archive.ChangeSet, through int64) {
-	keys := 0
-	for key, changes := range batch.ByKey() {
-		x.addChanges(key, changes)
-		if keys++; keys%keysBetweenYields == 0 {
-			yield.Yield()
+	sorted, keys := batch.ByKey(), 0
+	x.mu.Lock()
+	for key, changes := range sorted {
+		x.addLocked(key, changes)
+		if keys++; keys%keysPerLock == 0 {
+			if x.mu.Unlock(); keys%keysBetweenYields == 0 {
+				yield.Yield()
+			}
+			x.mu.Lock()
 		}
 	}
+	x.mu.Unlock()
 	x.cover(0, through, nil)
 }
 
 func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.addLocked(key, changes)
+}
+
+func (x *keyIndex) addLocked(key []byte, changes []archive.Change) {
 	for len(changes) > 0 && changes[0].Revision < x.from {
 		changes = changes[1:]
 	}
@@ -98,6 +111,13 @@ func (x *keyIndex) cover(from, through int64, damage error) int64 {
 	}
 	x.through = max(x.through, through, x.from-1)
 	return x.through + 1
+}
+
+// end returns x.through.
+func (x *keyIndex) end() int64 {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.through
 }
 
 // trim does a bounded part of forgetting the changes before oldest, and reports
@@ -197,14 +217,8 @@ func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
 
 // TryNextChange is NextChange that also reports whether r had more than keysMax keys.
 func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next int64, wider bool) {
+	h.freshenIndex()
 	x := &h.index
-	if h.indexing.TryAcquire(1) {
-		x.mu.RLock()
-		through := x.through
-		x.mu.RUnlock()
-		h.indexFromMemory(through+1, through+1)
-		h.indexing.Release(1)
-	}
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	if from < x.from || from > x.through {
@@ -223,6 +237,27 @@ func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next
 		}
 	}
 	return next, false
+}
+
+// freshenIndex adds what the index lacks, if that is in memory. It waits a little for another who does so, if the index
+// is far behind: a watcher that skipped only that far would have to replay the rest, and a failover brings thousands.
+func (h *History) freshenIndex() {
+	through, present := h.index.end(), h.Current().Revision()
+	if through >= present {
+		return
+	}
+	if !h.indexing.TryAcquire(1) {
+		if present-through <= batchRevisionsMin || through+1 < h.forgottenBefore.Load() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), freshenWaitMax)
+		defer cancel()
+		if h.indexing.Acquire(ctx, 1) != nil {
+			return
+		}
+	}
+	defer h.indexing.Release(1)
+	h.indexFromMemory(h.index.end()+1, present)
 }
 
 // indexFromMemory adds a batch that starts at revision from, and ends soon after through at the latest.
