@@ -51,7 +51,7 @@ func TestSegmentsBeyondTheShareOfOpenFilesAreClosedAndStillRead(t *testing.T) {
 			put(t, c, i*each, (i+1)*each)
 			c.drain()
 			c.writing.Lock()
-			c.writer.seal()
+			c.sealWriters()
 			c.writing.Unlock()
 		}
 		wantHits(t, c, 0, segments*each, segments*each)

@@ -46,6 +46,7 @@ type segment struct {
 	written   atomic.Int64 // bytes of records
 	synced    atomic.Int64 // of those
 	sealed    atomic.Bool
+	sealedAt  atomic.Int64 // by Cache.clock
 	doubted   atomic.Bool  // it has lost a record since the last marking began
 	cutTo     atomic.Int64 // its size when it was last found too short
 }
@@ -351,7 +352,7 @@ func (c *Cache) check() {
 		c.options.Logger.Info("the disk takes cached values again")
 		c.index.filter(func(k key, at slot) bool {
 			if at.segment == inMemory {
-				c.queue.add(k, int(at.length))
+				c.queue.add(k, int(at.length), brief)
 			}
 			return true
 		})
@@ -368,7 +369,7 @@ func (c *Cache) close() {
 	c.drain()
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	c.writer.seal()
+	c.sealWriters()
 	c.diskUnusable.Store(true)
 	c.mu.Lock()
 	segments := c.segments

@@ -3,20 +3,22 @@ package values
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
-	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 const (
-	// A marking is due when a fifth of what is held is new, and Sweep leaves garbage of a
-	// quarter of what is live. So the files stay within about 1.5 times the live records.
-	// On a disk too small for that, room is worth more than work, and both shares fall as far as a
-	// sixteenth: a marking is due when half of the room is gone, and garbage keeps a quarter of it.
-	dueDivisor, garbageDivisor = 5, 4
+	// A marking is due when a sixth of what is held is new, and Sweep leaves garbage of
+	// half of what is live. So the files stay within about 1.7 times the live records.
+	// On a disk too small for that, room is worth more than work, and both shares fall as far as a sixteenth:
+	// a marking is due when half of the room is gone. Of the space that is not live, garbage keeps a quarter, or three
+	// quarters of what is beyond spaceReserveBytes.
+	// See journal/1072-cleaning-evenly.md.
+	dueDivisor, garbageDivisor = 6, 2
 	shortDivisor               = 16
+	spaceReserveBytes          = 2 << 30
 	// Less than this is not worth a marking, however little is live.
 	dueBytesMin, dueValuesMin = 2 * segmentBytes, 1 << 15
 	// The work of a marking and its sweep follows what is live, so with those shares alone each write would
@@ -28,8 +30,6 @@ const (
 
 	// A segment with less than this in use is always rewritten, so that small files don't pile up.
 	liveBytesMin = segmentBytes / 16
-	// Sweep rests as long as it has worked, after each deletion and after this much copying.
-	workMin = time.Millisecond
 )
 
 // Due reports whether a marking is worth its cost.
@@ -105,7 +105,7 @@ func (m *Marking) Sweep(ctx context.Context) {
 	defer c.sweeping.Unlock()
 	c.drain()
 	c.writing.Lock()
-	c.writer.seal()
+	c.sealWriters()
 	c.writing.Unlock()
 	sealed := slices.DeleteFunc(c.allSegments(), func(s *segment) bool { return !s.sealed.Load() })
 
@@ -124,100 +124,33 @@ func (m *Marking) Sweep(ctx context.Context) {
 	if memory := c.index.memoryBytes.Load(); memory < min(memoryBefore, c.options.MemoryBytes/4*3) && c.refused.Swap(false) {
 		c.due.Store(true)
 	}
-	c.rewrite(ctx, c.sparsest(sealed, live))
+	c.rewrite(ctx, c.worthCleaning(sealed, live), live)
 }
 
-// sparsest returns the segments to rewrite, those with the most garbage first.
-func (c *Cache) sparsest(segments []*segment, live map[uint32]int64) (chosen []*segment) {
+// worthCleaning returns the segments to rewrite, the emptiest first. It chooses by the garbage that each copied byte frees,
+// and prefers old segments: what is live in a young one is still dying fast, so that one will soon be cheaper.
+func (c *Cache) worthCleaning(segments []*segment, live map[uint32]int64) (chosen []*segment) {
 	garbage := func(s *segment) int64 { return s.diskBytes.Load() - live[s.number] }
-	share := func(s *segment) float64 { return float64(live[s.number]) / float64(1+s.diskBytes.Load()) }
+	yield := func(s *segment) float64 { return float64(garbage(s)) / float64(1+live[s.number]) }
+	now := c.clock.Load() + c.dueBytes()/2
+	worth := func(s *segment) float64 { return yield(s) * math.Sqrt(float64(now-s.sealedAt.Load())) }
 	var excess, liveBytes int64
 	for _, s := range segments {
 		excess, liveBytes = excess+garbage(s), liveBytes+live[s.number]
 	}
-	allowed := min(liveBytes/garbageDivisor, excess/garbageDivisor+c.roomBytes.Load()/garbageDivisor)
+	space := excess + min(c.roomBytes.Load(), math.MaxInt64/2) // that is not live
+	allowed := min(liveBytes/garbageDivisor, max(space/4, (space-spaceReserveBytes)/4*3))
 	if c.diskUnusable.Load() {
 		allowed = 0
 	}
 	excess -= max(allowed, liveBytes/shortDivisor, c.slackBytes()/2)
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(share(a), share(b)) })
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(worth(b), worth(a)) })
 	for _, s := range segments {
 		if excess > 0 || live[s.number] < liveBytesMin {
 			chosen = append(chosen, s)
 			excess -= garbage(s)
 		}
 	}
+	slices.SortFunc(chosen, func(a, b *segment) int { return cmp.Compare(yield(b), yield(a)) })
 	return chosen
-}
-
-// rewrite moves the live records out of the segments, and removes those. The records get segments
-// of their own, since a value that has lasted is likely to last longer than a new one.
-func (c *Cache) rewrite(ctx context.Context, segments []*segment) {
-	if len(segments) == 0 {
-		return
-	}
-	survivors := map[uint32][]keyLocation{}
-	for _, s := range segments {
-		survivors[s.number] = nil
-	}
-	c.index.filter(func(k key, at slot) bool {
-		if list, chosen := survivors[at.segment]; chosen {
-			survivors[at.segment] = append(list, keyLocation{k, at.location()})
-		}
-		return true
-	})
-
-	r := rewriter{writer: writer{cache: c, freeBytesMin: sweepFreeBytesMin}, resumedAt: time.Now()}
-	defer r.writer.seal()
-	for _, s := range segments {
-		if !r.move(ctx, survivors[s.number]) {
-			return
-		}
-		c.syncFiles()
-		c.remove(s)
-		r.pause(ctx)
-	}
-}
-
-// A rewriter is a writer that leaves the disk to others at least half of the time.
-type rewriter struct {
-	writer    writer
-	resumedAt time.Time
-	buffer    []byte
-}
-
-// move reports whether all the survivors, which are in one segment, have left it.
-func (r *rewriter) move(ctx context.Context, survivors []keyLocation) bool {
-	c := r.writer.cache
-	slices.SortFunc(survivors, func(a, b keyLocation) int { return cmp.Compare(a.place.offset, b.place.offset) })
-	for len(survivors) > 0 && ctx.Err() == nil {
-		// One read takes all the records that start within a piece of the first.
-		span, n := survivors[0].place, 0
-		for ; n < len(survivors) && survivors[n].place.offset-span.offset < pieceBytes; n++ {
-			span.length = max(span.length, survivors[n].place.offset-span.offset+survivors[n].place.length)
-		}
-		r.buffer = slices.Grow(r.buffer[:0], int(span.length))[:span.length]
-		spanErr := c.read(span, r.buffer, true)
-		for _, v := range survivors[:n] {
-			record, err := r.buffer[v.place.offset-span.offset:][:v.place.length], spanErr
-			if err != nil { // one bad sector fails the whole span
-				err = c.read(v.place, record, true)
-			}
-			if err != nil && err != errWouldWait {
-				c.lose(v.key, v.place)
-			} else if err != nil || !r.writer.add(v.key, v.place, record) {
-				return false
-			}
-		}
-		survivors = survivors[n:]
-		if time.Since(r.resumedAt) >= workMin {
-			r.pause(ctx)
-		}
-	}
-	return r.writer.flush() && ctx.Err() == nil
-}
-
-func (r *rewriter) pause(ctx context.Context) {
-	_ = wait.Sleep(ctx, time.Since(r.resumedAt))
-	r.resumedAt = time.Now()
 }

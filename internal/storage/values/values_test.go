@@ -416,7 +416,7 @@ func TestAFailedWriteLeavesItsValuesInMemory(t *testing.T) {
 	defer c.close()
 	put(t, c, 0, 100)
 	c.drain()
-	_ = c.writer.list.Close()
+	_ = c.writers[long].list.Close()
 	put(t, c, 100, 400)
 	c.drain()
 	wantHits(t, c, 0, 400, 400)
@@ -506,7 +506,7 @@ func TestGarbageIsSweptBeforeItFillsATightDisk(t *testing.T) {
 		segments[i].diskBytes.Store(segmentBytes)
 		live[uint32(i)] = liveBytes / int64(len(segments))
 	}
-	if chosen := c.sparsest(segments, live); len(chosen) < len(segments)/2 {
+	if chosen := c.worthCleaning(segments, live); len(chosen) < len(segments)/2 {
 		t.Errorf("%d segments are rewritten, though garbage takes twice the room that is left", len(chosen))
 	}
 }
@@ -587,13 +587,14 @@ func TestFillWaitsOnlyOnceForADiskThatHangs(t *testing.T) {
 // BenchmarkHeartbeats replaces values of 430 bytes at random, among 700,000, with all the marking and sweeping that this takes.
 func BenchmarkHeartbeats(b *testing.B) {
 	c, _ := start(b, Options{Dir: b.TempDir(), MemoryBytes: 1 << 30})
-	live, batch := make([]entry.ValueID, 700_000), make([]*entry.KeyValue, 256)
+	live, batch := make([]entry.ValueID, 700_000), make([]Change, 256)
 	value := entry.ValueAt(0, make([]byte, 430))
 	for i := range batch {
-		batch[i] = &entry.KeyValue{Value: value}
+		batch[i].New = &entry.KeyValue{Value: value}
 	}
 	for revision := int64(0); revision < int64(b.N); {
-		for _, kv := range batch {
+		for _, change := range batch {
+			kv := change.New
 			revision++
 			kv.ModRevision = revision
 			live[rand.N(len(live))] = kv.ValueID()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,14 +34,14 @@ type queue struct {
 	filled chan struct{} // is signalled when there is a piece to write
 
 	mu    sync.Mutex // guards what follows
-	keys  []key
+	keys  [lifespans][]key
 	bytes int
 }
 
-func (q *queue) add(k key, recordBytes int) {
+func (q *queue) add(k key, recordBytes int, expected lifespan) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.keys = append(q.keys, k)
+	q.keys[expected] = append(q.keys[expected], k)
 	if q.bytes += recordBytes; q.bytes >= pieceBytes {
 		select {
 		case q.filled <- struct{}{}:
@@ -55,10 +56,10 @@ func (q *queue) hasFullWrite() bool {
 	return q.bytes >= pieceBytes
 }
 
-func (q *queue) take() (keys []key) {
+func (q *queue) take() (keys [lifespans][]key) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	keys, q.keys, q.bytes = q.keys, nil, 0
+	keys, q.keys, q.bytes = q.keys, [lifespans][]key{}, 0
 	return keys
 }
 
@@ -79,20 +80,20 @@ func (c *Cache) keepDraining(ctx context.Context) {
 func (c *Cache) drain() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	keys := c.queue.take()
-	if c.diskUnusable.Load() {
-		return
-	}
-	for i, k := range keys {
-		if i%touchedKeys == 0 {
-			c.index.touch(keys[i:min(i+touchedKeys, len(keys))])
-		}
-		if p, record := c.index.find(k); record != nil && !c.writer.add(k, p, record) {
+	for expected, keys := range c.queue.take() {
+		if c.diskUnusable.Load() || !c.writers[expected].addFromMemory(keys) {
 			return
 		}
 	}
-	if c.writer.flush() && c.refused.Swap(false) {
+	if c.refused.Swap(false) {
 		c.due.Store(true)
+	}
+}
+
+// sealWriters needs c.writing.
+func (c *Cache) sealWriters() {
+	for i := range c.writers {
+		c.writers[i].seal()
 	}
 }
 
@@ -122,6 +123,20 @@ func appendListing(b []byte, k key, p location) []byte {
 
 func readListing(b []byte, segment uint32) (key, location) {
 	return key(b), location{segment, binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:])}
+}
+
+// addFromMemory writes those of keys whose records are in memory.
+func (w *writer) addFromMemory(keys []key) bool {
+	index := &w.cache.index
+	for some := range slices.Chunk(keys, touchedKeys) {
+		index.touch(some)
+		for _, k := range some {
+			if p, record := index.find(k); record != nil && !w.add(k, p, record) {
+				return false
+			}
+		}
+	}
+	return w.flush()
 }
 
 func (w *writer) add(k key, from location, record []byte) bool {
@@ -195,5 +210,6 @@ func (w *writer) seal() {
 	_ = w.list.Close()
 	s.release(w.file)
 	w.segment, w.file, w.list = nil, nil, nil
+	s.sealedAt.Store(w.cache.clock.Load())
 	s.sealed.Store(true)
 }
