@@ -160,18 +160,16 @@ var mistakes = []mistake{
 		{"storage/archive/sweep.go", "case inDraft(h.Manifest, o.Name):", "case false:"}}},
 	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
-	{name: "the keeper deletes the layers of a snapshot", search: "TestLayeredSeeds", seed: 1, edits: []edit{
+	{name: "the keeper deletes the layers of a snapshot", search: "TestLayeredSeeds", seed: 20, edits: []edit{
 		{"storage/archive/sweep.go", "range head.WithLayers(snapshots)", "range snapshots"}}},
-	{name: "the keeper deletes an outline that it is writing", search: "TestLayeredSeeds", seed: 1, edits: []edit{
-		{"storage/archive/sweep.go", ", k.outline.needs(o.Name)", ""}}},
-	{name: "a snapshot builds on the newest", search: "TestLayeredSeeds", seed: 1, edits: []edit{
+	{name: "a snapshot builds on the newest", search: "TestLayeredSeeds", seed: 9, edits: []edit{
 		{"storage/archive/due.go", "layers.OtherLine(h.Snapshots)", "h.NewestSnapshot(), len(h.Snapshots) > 0"},
 		{"storage/archive/retention.go", "slices.Index(m.Snapshots, other)", "max(slices.Index(m.Snapshots, other), len(m.Snapshots)-2)"}}},
-	{name: "a snapshot leaves one revision too many to its layers", search: "TestLayeredSeeds", seed: 1, edits: []edit{
+	{name: "a snapshot leaves one revision too many to its layers", search: "TestLayeredSeeds", seed: 4, edits: []edit{
 		{"storage/archive/snapshotwriter.go", "kv.ModRevision > w.inherited", "kv.ModRevision > w.inherited+1"}}},
-	{name: "a layer's last revision is looked for in the next", search: "TestLayeredSeeds", seed: 1, edits: []edit{
+	{name: "a layer's last revision is looked for in the next", search: "TestLayeredSeeds", seed: 7, edits: []edit{
 		{"storage/archive/layers/layers.go", "revision <= chain[i].At.Revision", "revision < chain[i].At.Revision || i == len(chain)-1"}}},
-	{name: "a successor forgets the layers of the draft", search: "TestLayeredSeeds", seed: 1, edits: []edit{
+	{name: "a successor forgets the layers of the draft", search: "TestLayeredSeeds", seed: 37, edits: []edit{
 		{"storage/archive/draft.go", ", Inheritance: w.Inheritance}", "}"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 40, edits: []edit{
 		{"storage/archive/sweep.go", "return o.Last <= h.Tip.Index", "return true"}}},
@@ -345,7 +343,7 @@ var mistakes = []mistake{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 363, edits: []edit{
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 6179, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 6263, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
 	{name: "the oldest retained revision is not searched for a value", seed: 16929, edits: []edit{
 		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},

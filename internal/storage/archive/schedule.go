@@ -20,7 +20,7 @@ const (
 	// snapshotSteps is how many seconds a large snapshot is spread over. More would be gentler, but
 	// the values that are replaced meanwhile stay on the disk. If other chores have held it up, a step
 	// makes up for sharesMax of them.
-	snapshotSteps = 128
+	snapshotSteps = 256
 	sharesMax     = 4
 	// The flush is behind when an entry takes longer than flushLagMax to reach the
 	// bucket, several times what it should. A snapshot then takes a step only once
