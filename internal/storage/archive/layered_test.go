@@ -139,6 +139,19 @@ func TestASuccessorFinishesADraftOnItsLayers(t *testing.T) {
 	}
 	d, newest := l.Latest.Draft, l.Latest.NewestSnapshot()
 	Must(0, l.Amend(l.Ctx, head.Amendment{Snapshots: []head.Snapshot{newest}, Floor: newest.At})) // only the draft names its layers now
+	// The first successor collects the garbage, and cannot take the draft up.
+	l.Keeper.Close()
+	l.TakeOver()
+	l.Bucket.Intercept(func(_, name string) error {
+		if name == objname.Meta(d.Outline) {
+			return ErrFlaky
+		}
+		return nil
+	})
+	for range 3 {
+		_ = l.Keeper.Step(l.Ctx)
+	}
+	l.Bucket.Intercept(nil)
 	for l.Latest.NewestSnapshot() == newest {
 		l.Keeper.Close()
 		l.TakeOver()
@@ -189,13 +202,36 @@ func TestARepairBuildsOnNothingSinceTheOtherLineMayBeLostToo(t *testing.T) {
 			l.Replace(objname.Part(s.Chain()[0], 0), nil)
 		}
 		l.Archive.ReportDamage(objname.Part(damaged.Chain()[0], 0))
-		for step := 0; l.Archive.Lacks(l.Latest.Manifest) != nil; step++ {
+		for step := 0; l.Latest.NewestSnapshot() == damaged; step++ {
 			if l.Run(1, 0); step == 100 {
 				t.Fatal("it is not repaired")
 			}
 		}
 		if _, err := l.ReadValues(l.Reader(), l.Latest.Manifest, AllKeys(l.State())); err != nil {
 			t.Errorf("with a snapshot under way (%t), the repair lacks a value: %v", midway, err)
+		}
+	}
+}
+
+func TestRotInALayerOfEitherLineIsFoundThoughNewerObjectsComeFasterThanTheyAreRead(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		l := layered(t, oneAtATime)
+		l.Policy.RestorePeriod = 24 * time.Hour // so that the floor's reading finds nothing
+		leadAgain(l)
+		var found bool
+		l.Archive.Tune().Damaged = func(string) { found = true }
+		c := NewChecker(l.Archive)
+		other, _ := layers.OtherLine(l.Latest.Snapshots)
+		for round := 0; !found; round++ {
+			l.Now = l.Now.Add(CheckInterval)
+			if Must(0, c.Step(l.Ctx, l.Latest.Head)); round == 20 {
+				rot(l, objname.Part(other.Chain()[0], 0))
+			} else if round == 60 {
+				t.Fatalf("busy: %t; it is not found", busy)
+			}
+			if busy {
+				l.Run(5, 1)
+			}
 		}
 	}
 }
@@ -211,7 +247,6 @@ func TestADamagedLineIsBegunAgainAndItsLayersAreFoundByTheChecks(t *testing.T) {
 				if Must(0, c.Step(l.Ctx, l.Latest.Head)); round == 0 {
 					damage(l, objname.Part(root, root.Parts-1))
 				}
-				// Newer objects keep coming, faster than they can be read.
 				if l.Run(3, 1); round == 100 {
 					t.Fatalf("the %s of a layer in line %d is not mended", how, line)
 				}

@@ -65,6 +65,7 @@ type Keeper struct {
 	folder  folder
 	tail    tail
 	preload *Preload // until Restore has taken it
+	fetch   *fetch   // likewise
 	writer           // is Step's
 
 	behind atomic.Bool // that has been logged, and no base has been written since

@@ -59,17 +59,21 @@ func (k *Keeper) Discard() {
 		k.preload.Stop()
 		k.preload = nil
 	}
+	if k.fetch != nil {
+		k.fetch.cancel()
+		k.fetch = nil
+	}
 	k.tail.doubt()
 }
 
-// Restore is a.Restore, except that without a state to go on from it tries the disk's.
+// Restore is a.Restore, except that without a state to go on from it tries the disk's, or else what it has fetched.
 // known is the newest manifest that the node has accepted.
 func (k *Keeper) Restore(ctx context.Context, a *archive.Archive, known head.Manifest, from *store.State) (*store.State, head.Version, error) {
 	if from != nil {
 		return a.Restore(ctx, from)
 	}
 	var reached entry.Index
-	if from = k.candidate(ctx, known); from != nil {
+	if from = cmp.Or(k.candidate(ctx, known), k.fetched(ctx)); from != nil {
 		reached = from.Position().Index
 	}
 	state, v, err := a.Restore(ctx, from)
