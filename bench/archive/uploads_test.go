@@ -57,7 +57,7 @@ func (w *packingWriter) write(k workload.Key) (plain, packed int) {
 	value := w.fleet.AppendValue(nil, k, workload.Tag(len(w.keyAt)))
 	w.keyAt = append(w.keyAt, k)
 	kv := entry.KeyValue{Key: w.fleet.Name(k), CreateRevision: w.state.Revision() + 1, Version: 1}
-	_, kv.Value = entry.AppendPackedValue(nil, value)
+	kv.Value = entry.NameOf(value).Value(entry.AppendPacked(nil, value))
 	if old := w.state.Get(kv.Key); old != nil {
 		kv.CreateRevision, kv.Version = old.CreateRevision, old.Version+1
 	}
