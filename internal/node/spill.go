@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/loan"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -33,8 +34,25 @@ func (e *env) SpillChunks(after entry.Position, chunks [][]entry.Record, done fu
 	})
 }
 
-func (e *env) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entry.Entry, error)) {
-	startRequest(e, done, func(ctx context.Context) ([]*entry.Entry, error) { return e.archive.EntriesAfter(ctx, c, after) })
+func (e *env) CopySpilled(from string, after entry.Position, done func([]head.Chunk, bool, error)) func() {
+	ctx, cancel := context.WithCancel(e.running)
+	var more bool
+	startRequest(e, func(copied []head.Chunk, err error) { done(copied, more, err) }, func(context.Context) (copied []head.Chunk, err error) {
+		defer cancel()
+		copied, more, err = loan.CopyBacklog(ctx, e.archive, e.peers.Cluster, after, (*member)(e).askLender(from))
+		return copied, err
+	})
+	return cancel
+}
+
+func (m *member) askLender(name string) loan.Ask {
+	return func(ctx context.Context, question []byte) ([]byte, error) {
+		return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
+	}
+}
+
+func (e *env) ReplaySpill(from *store.State, done func(*store.State, error)) {
+	startRequest(e, done, func(ctx context.Context) (*store.State, error) { return e.archive.ReplaySpill(ctx, from) })
 }
 
 func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
@@ -74,9 +92,7 @@ func (m *member) mendSpill(ctx context.Context) {
 	m.archive.MendSpill(func(c head.Chunk) iter.Seq[[]entry.Record] {
 		return func(yield func([]entry.Record) bool) {
 			for _, name := range (*calls)(m).Names() {
-				if records := loan.Records(ctx, m.archive, c, func(ctx context.Context, question []byte) ([]byte, error) {
-					return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
-				}); records != nil && !yield(records) {
+				if records := loan.Records(ctx, m.archive, c, m.askLender(name)); records != nil && !yield(records) {
 					return
 				}
 			}

@@ -13,4 +13,4 @@
 **Cost.** None with the shipped sizes, where one full chunk fills a message. A follower still gains only if half a backlog holds more than a round trip's writes.
 
 **Test.** `TestAFollowerCatchesUpInAnOutageThoughEachChunkHasOneWrite` in test/sim, with a planted mistake.
-`TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks` in test/sim shows what is left, and is marked as expected to fail.
+`TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks` in test/sim showed what was left. It passes since a follower copies the files, and its leader keeps the entries that follow them.

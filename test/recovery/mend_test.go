@@ -68,7 +68,7 @@ func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
 }
 
 func TestAFollowerCatchesUpInAnOutageThoughNoNodeCanMendTheBacklog(t *testing.T) {
-	known.SlowBug(t, "tally-3", "(?s)the follower has not caught up.*cannot read the backlog from the disk")
+	known.SlowBug(t, "tally-3", "(?s)the follower has not caught up.*cannot copy the backlog")
 	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
 	s.cutFromBucket()
 	s.other.Pause()

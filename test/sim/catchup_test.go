@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAFollowerCatchesUpInAnOutageThoughEachChunkHasOneWrite(t *testing.T) {
@@ -24,7 +22,6 @@ func TestAFollowerCatchesUpInAnOutageThoughTheWritesNearlyFillTheWindow(t *testi
 
 // A window has room for several times those writes.
 func TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks(t *testing.T) {
-	known.SlowBug(t, "outage-2", "does not serve")
 	p := catchUpPlan(2 << 10)
 	p.config.WindowBytes = 1 << 20
 	tellOfCatchingUpFromTheSpill(t, p, 1500*ms)
@@ -52,8 +49,11 @@ func tellOfCatchingUpFromTheSpill(t *testing.T, p plan, delay time.Duration) {
 }
 
 func init() {
-	mistakes = append(mistakes, mistake{name: "a fetch is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
-		{"replication/protocol/spill.go", "spillReadsMax = 32", "spillReadsMax = 1"}}},
-		mistake{name: "a fetch is answered with half a window", story: "TestAFollowerCatchesUpInAnOutageThoughTheWritesNearly", edits: []edit{
-			{"replication/protocol/spill.go", "min(m.WindowBytes, m.BacklogBytes/2)", "min(m.WindowBytes, m.BacklogBytes)/2"}}})
+	mistakes = append(mistakes,
+		mistake{name: "a question is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
+			{"storage/archive/spillcopy.go", "n < len(rest) && ", "false && "}}},
+		mistake{name: "a leader keeps no entries for a follower that copies its spill", story: "TestAFollowerCatchesUpInAnOutageThoughARound", edits: []edit{
+			{"replication/protocol/catchup.go", "return max(m.RecentBytes, m.BacklogBytes)", "return m.RecentBytes"}}},
+		mistake{name: "a node that has copied a spill restores from the bucket", story: "TestAFollowerThatWasAwayCatchesUpFromTheLeadersSpill", edits: []edit{
+			{"replication/protocol/restore.go", "return len(m.spill.chunks) > 0 && ", "return false && "}}})
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/loan"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
@@ -103,19 +105,50 @@ func (n *node) diskFull() bool {
 	return n.diskCapacity > 0 && n.diskCapacity-n.disk.UsedBytes() < n.w.diskReserveBytes
 }
 
-// ReadSpilled implements protocol.Env.
-func (p *process) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entry.Entry, error)) {
-	w := p.w
+// CopySpilled implements protocol.Env.
+func (p *process) CopySpilled(from string, after entry.Position, done func([]head.Chunk, bool, error)) func() {
+	w, n := p.w, p.node
 	w.spillReads++
-	ask(p, done, func() ([]*entry.Entry, error) {
-		if err := p.sleep(p.ctx, max(0, p.node.diskHangs-w.now)+p.node.luck.disk.about(w.diskLatency)); err != nil {
+	ctx, cancel := context.WithCancel(p.ctx)
+	var more bool
+	ask(p, func(copied []head.Chunk, err error) { done(copied, more, err) }, func() (copied []head.Chunk, err error) {
+		defer cancel()
+		lender := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == from })]
+		copied, more, err = loan.CopyBacklog(ctx, p.archive, p.head.Cluster, after, func(_ context.Context, question []byte) ([]byte, error) {
+			n.disk.Inject(nil)
+			q := lender.process
+			if q == nil || q.replica == nil {
+				return nil, errors.Join(errNoAnswer, p.sleep(p.ctx, w.linkLatency))
+			}
+			answer, err := p.call(q, question)
+			if err == nil {
+				err = p.sleep(p.ctx, max(0, n.diskHangs-w.now, lender.diskHangs-w.now)+n.luck.disk.about(w.diskLatency))
+			}
+			if err == nil && n.diskFails {
+				n.failDiskAfter(n.luck.disk.IntN(6))
+			}
+			return answer, err
+		})
+		if !p.dead {
+			n.disk.Inject(nil)
+			p.noteBorrowed()
+		}
+		return copied, err
+	})
+	return cancel
+}
+
+// ReplaySpill implements replica.Env.
+func (p *process) ReplaySpill(from *store.State, done func(*store.State, error)) {
+	ask(p, done, func() (*store.State, error) {
+		if err := p.sleep(p.ctx, max(0, p.node.diskHangs-p.w.now)+p.node.luck.disk.about(p.w.diskLatency)); err != nil {
 			return nil, err
 		}
-		entries, err := p.archive.EntriesAfter(p.ctx, c, after)
+		state, err := p.archive.ReplaySpill(p.ctx, from)
 		if err != nil && !errors.Is(err, archive.ErrSpillTrimmed) && !p.node.damaged {
-			w.fail("%v cannot read its spill from a sound disk: %v", p.self, err)
+			p.w.fail("%v cannot read its spill from a sound disk: %v", p.self, err)
 		}
-		return entries, err
+		return state, err
 	})
 }
 
@@ -152,8 +185,8 @@ func (p *process) findWithoutCache(id entry.ValueID) ([]byte, bool) {
 		if id.Revision <= c.After.Revision || id.Revision > c.Last.Revision {
 			continue
 		}
-		entries, _ := p.archive.EntriesAfter(p.ctx, c, 0)
-		for _, e := range entries {
+		records, _ := p.archive.ChunkRecords(p.ctx, c, 0)
+		for _, e := range records {
 			if value, found := e.Value(id); found {
 				return value, true
 			}

@@ -3,7 +3,6 @@ package loan
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,20 +45,6 @@ func (b *Borrower) Borrow(ctx context.Context, ask Ask) (*Loan, error) {
 		}
 	}
 	return &t.Loan, nil
-}
-
-// Records returns those of a spilled chunk from a lender, or else nil.
-func Records(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) []entry.Record {
-	t := &transfer{Borrower: &Borrower{Archive: a}, ctx: ctx, send: ask, at: c.Last}
-	var all []entry.Record
-	for after := c.After; after != c.Last; after = all[len(all)-1].Position {
-		records, err := t.readRecords(after)
-		if err != nil || len(records) == 0 {
-			return nil
-		}
-		all = append(all, records...)
-	}
-	return all
 }
 
 // A transfer is one attempt, with one lender.
@@ -157,28 +142,11 @@ func (t *transfer) copyBacklog() error {
 		after = spilled[len(spilled)-1].Last
 	}
 	for after != t.at {
-		records, err := t.readRecords(after)
-		if err := errors.Join(err, t.CheckRoom()); err != nil {
-			return err
-		}
-		c, err := t.Archive.SpillChunk(t.Head.Cluster, after, records)
+		kept, _, err := t.keepChunks(after)
 		if err != nil {
 			return err
 		}
-		after = c.Last
+		after = kept[len(kept)-1].Last
 	}
 	return nil
-}
-
-func (t *transfer) readRecords(after entry.Position) ([]entry.Record, error) {
-	r, err := t.ask(askBacklog, entry.AppendPosition(nil, after))
-	if err != nil {
-		return nil, err
-	}
-	var c head.Chunk
-	if err := json.Unmarshal(r.Bytes(), &c); err != nil || r.Len() == 0 || c.After != after || c.Last.Index > t.at.Index {
-		return nil, fmt.Errorf("%w: no chunk follows %v", codec.ErrCorrupt, after)
-	}
-	c.Inline = head.Inline(r.Take(r.Len()))
-	return t.Archive.ChunkRecords(t.ctx, c, after.Index)
 }

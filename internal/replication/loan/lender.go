@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
-	"slices"
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
@@ -28,6 +25,8 @@ type Lender struct {
 	Records func(after entry.Position, through entry.Index) []entry.Record
 	// PieceBytes, unless it is 0, is about how much of a state goes in one answer.
 	PieceBytes int
+	// BacklogBytes, unless it is 0, is how much of the backlog does.
+	BacklogBytes int
 
 	mu   sync.Mutex
 	lent map[string]*lentState // by borrower, until its last key is sent
@@ -57,8 +56,8 @@ func (l *Lender) Answer(ctx context.Context, question []byte) []byte {
 			return l.keys(borrower, s, from)
 		}
 	case askBacklog:
-		if after := entry.ReadPosition(&r); r.Finish() == nil {
-			return l.backlog(ctx, after, at.Index)
+		if after, offset := entry.ReadPosition(&r), r.Uvarint(); r.Finish() == nil {
+			return l.backlog(ctx, after, at.Index, offset)
 		}
 	}
 	return nil
@@ -77,6 +76,8 @@ func (l *Lender) Expire() {
 }
 
 func (l *Lender) pieceBytes() int { return cmp.Or(l.PieceBytes, pieceBytes) }
+
+func (l *Lender) backlogBytes() int { return cmp.Or(l.BacklogBytes, backlogBytes) }
 
 func (l *Lender) offer(borrower string) []byte {
 	loan := l.Offer(borrower)
@@ -120,24 +121,4 @@ func (l *Lender) keys(borrower string, s *lentState, from []byte) []byte {
 		l.mu.Unlock()
 	}
 	return append(codec.AppendBool(nil, more), b...)
-}
-
-// backlog looks in memory first, since a record leaves that only once it is in the spill.
-func (l *Lender) backlog(ctx context.Context, after entry.Position, through entry.Index) []byte {
-	records := l.Records(after, through)
-	if records == nil {
-		spilled := l.Archive.Spilled().Chunks
-		if i := slices.IndexFunc(spilled, func(c head.Chunk) bool { return c.Last.Index > after.Index }); i >= 0 {
-			records, _ = l.Archive.ChunkRecords(ctx, spilled[i], after.Index) // the borrower tries another node
-			records = slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index > through })
-		}
-	}
-	if len(records) == 0 || !records[0].Follows(after) {
-		return nil
-	}
-	c := l.Archive.InlineChunk(l.Cluster, records[len(records)-1].Epoch, after, records)
-	object := c.Inline
-	c.Inline = ""
-	described, _ := json.Marshal(c) // as in the head, where it cannot fail either
-	return append(codec.AppendBytes(nil, described), object...)
 }

@@ -1,6 +1,7 @@
 // Package loan lets a node start during an outage of the bucket. A follower lends it a head and a
 // committed state, and the records that lead from the head's tip to that state, which go to its spill.
-// It then has what a restore would have left it. docs/reference/formats/peer.md has the encoding.
+// It then has what a restore would have left it. A running node that is behind borrows only the backlog.
+// docs/reference/formats/peer.md has the encoding.
 package loan
 
 import (

@@ -30,8 +30,6 @@ type directory struct {
 
 // A peer is another node.
 type peer struct {
-	readingSpill bool // to answer its Fetch
-
 	name    string
 	process head.Member // that last spoke
 	earlier head.Member // that spoke before it

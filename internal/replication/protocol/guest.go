@@ -12,15 +12,19 @@ import (
 // settleGuest is all that a guest does.
 func (m *Machine) settleGuest() {
 	m.acknowledge()
+	m.copySpill()
 	m.maybeSpill()
 	m.trimLog()
 	if r := &m.restore; r.lent {
 		r.lent, r.loading = false, true
 		m.app.Load(func(_ head.Version, adopt func() entry.Position, err error) {
 			if r.loading = false; err == nil && !m.superseded && m.halt == nil {
-				m.rebase(adopt())
+				m.rebase(adopt(), "loan")
 			}
 		})
+	}
+	if m.spillFollowsState() {
+		m.maybeRestore()
 	}
 }
 

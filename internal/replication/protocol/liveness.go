@@ -46,7 +46,6 @@ func (m *Machine) PeerSending(name string) {
 	}
 	if s := m.source; s != nil && s.leader.Name == name && s.hearsUs {
 		extend(&m.lostAt)
-		extend(&s.fetchAt)
 		s.ackDue = s.ackDue || m.now >= s.spokeAt+m.Heartbeat && !m.lostLeader()
 	}
 }

@@ -19,7 +19,7 @@ type Append struct {
 	After   entry.Position
 	Entries []*entry.Entry
 	// Oldest says that the leader has nothing before After in memory: a follower that
-	// lacks it must go to the bucket, or Fetch it from the leader's spill.
+	// lacks it must go to the bucket, or copy it from the leader's spill.
 	Oldest bool
 	// Spilled is the last entry in the leader's spill, or 0.
 	Spilled   entry.Index
@@ -154,7 +154,7 @@ type SealReply struct {
 	Last      entry.Position
 }
 
-// A Fetch asks a node that has reported, or a leader that has spilled, for its entries after a position.
+// A Fetch asks a node that has reported for its entries after a position.
 type Fetch struct {
 	Attempt uint64
 	After   entry.Position
@@ -164,7 +164,7 @@ type Fetch struct {
 type Fetched struct {
 	Attempt uint64
 	Entries []*entry.Entry
-	Spilled bool // they come from the sender's spill, and so are committed
+	Spilled bool // there are none, since they have moved to the sender's spill, which is to be copied
 }
 
 // Recorded is its sender's record, which has landed in the bucket.

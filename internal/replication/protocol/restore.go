@@ -5,7 +5,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// restore is the way to catch up from the bucket: at start, and whenever the
+// restore is the way to catch up from chunks: at start, and whenever the
 // leader or a takeover needs a log that reaches further than this one.
 //
 // A restore may take longer than the leader keeps its log, and the bucket may be
@@ -31,6 +31,10 @@ func (m *Machine) maybeRestore() {
 		m.shown = r.reached
 		m.app.Publish(r.reached)
 	}
+	if m.spillFollowsState() {
+		m.restoreFromSpill()
+		return
+	}
 	r.loading = true
 	usable := m.expectHead(false)
 	m.app.Load(func(v head.Version, adopt func() entry.Position, err error) {
@@ -43,13 +47,36 @@ func (m *Machine) maybeRestore() {
 			return
 		}
 		if m.learnHead(v); !m.superseded && m.halt == nil {
-			m.rebase(adopt())
+			m.rebase(adopt(), "bucket")
+		}
+	})
+}
+
+// spillFollowsState reports whether the spill has every entry between the app's committed state and the log.
+func (m *Machine) spillFollowsState() bool {
+	state := max(m.shown, m.restore.reached)
+	return len(m.spill.chunks) > 0 && state != 0 && m.spill.chunks[0].After.Index <= state
+}
+
+// restoreFromSpill waits for the last of a copy, or the state would be behind again at once.
+func (m *Machine) restoreFromSpill() {
+	r := &m.restore
+	if m.copying.from != "" {
+		return
+	}
+	r.loading = true
+	m.app.LoadSpilled(func(adopt func() entry.Position, err error) {
+		if r.loading = false; err != nil {
+			m.logger.Warn("cannot restore from the backlog, and will try again", "error", err)
+			r.retryAt = m.now + m.ProgressTimeout
+		} else if !m.superseded && m.halt == nil {
+			m.rebase(adopt(), "backlog")
 		}
 	})
 }
 
 // rebase makes the log start at the state that was just adopted, and ends the restore.
-func (m *Machine) rebase(at entry.Position) {
+func (m *Machine) rebase(at entry.Position, source string) {
 	m.restore.reached = at.Index
 	switch {
 	case m.log.contains(at):
@@ -63,9 +90,7 @@ func (m *Machine) rebase(at entry.Position) {
 		m.restartLog(at)
 	}
 	m.restore.needed = false
-	if !m.guest {
-		m.logger.Info("restored from the bucket", "tip", at, "local_entries_after_it", m.log.items.Len())
-	}
+	m.logger.Info("restored from the "+source, "tip", at, "local_entries_after_it", m.log.items.Len())
 }
 
 // restartLog replaces a log that does not pass through a flushed tip. The bucket

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -45,6 +44,9 @@ func (s *spill) add(c head.Chunk, size int64) {
 	s.size += size
 }
 
+// addFile adds a chunk whose records this process has not seen. It does not say how much its entries replaced.
+func (s *spill) addFile(c head.Chunk) { s.add(c, max(c.Bytes, c.Weight)) }
+
 // trim forgets the chunks of which the bucket has every entry. The Env deletes them by itself.
 func (s *spill) trim(tip entry.Index) {
 	for len(s.chunks) > 0 && s.chunks[0].Last.Index <= tip {
@@ -79,24 +81,13 @@ func (s *spill) sizeThrough(index entry.Index) int64 {
 	return s.chunks[n-1].sum - s.chunks[0].sum + s.chunks[0].size
 }
 
-// runAfter returns that chunk, and those after it that still fit the room.
-func (s *spill) runAfter(index entry.Index, room int64) (run []head.Chunk) {
-	for c, ok := s.chunkAfter(index); ok && len(run) < spillReadsMax; c, ok = s.chunkAfter(c.Last.Index) {
-		if room -= c.size; room < 0 && len(run) > 0 {
-			break
-		}
-		run = append(run, c.Chunk)
-	}
-	return run
-}
-
 // resumeSpill takes over the chunks that an earlier process spilled, and makes the log start after them.
 func (m *Machine) resumeSpill(chunks []head.Chunk) {
 	if len(chunks) == 0 {
 		return
 	}
 	for _, c := range chunks {
-		m.spill.add(c, max(c.Bytes, c.Weight)) // near enough: a chunk does not say how much its entries replaced
+		m.spill.addFile(c)
 	}
 	end := m.spill.last()
 	if !m.log.contains(end) {
@@ -156,6 +147,11 @@ func (m *Machine) spillChunkEnds(through entry.Index) (ends []entry.Index) {
 	return ends
 }
 
+// maySpill lets a takeover use the disk's reserve, since no room comes back without a leader.
+func (m *Machine) maySpill() bool {
+	return !m.spill.writing && m.now >= m.spill.retryAt && (!m.DiskFull || m.vacancy != nil)
+}
+
 // maybeSpill begins to write the next chunks, if any are due.
 func (m *Machine) maybeSpill() {
 	s, after := &m.spill, m.storedTip()
@@ -164,9 +160,7 @@ func (m *Machine) maybeSpill() {
 		s.failed = false
 		return
 	}
-	// A takeover may use the disk's reserve, since no room comes back without a leader.
-	full := m.DiskFull && m.vacancy == nil
-	if s.writing || m.now < s.retryAt || full || m.restore.needed || !m.log.contains(after) {
+	if !m.maySpill() || m.restore.needed || !m.log.contains(after) {
 		return
 	}
 	// Entries that came during a restore are otherwise shown only with the next, and a stuck node takes no more.
@@ -200,94 +194,10 @@ func (m *Machine) chunksSpilled(written []head.Chunk, sizes []int64, err error) 
 	}
 }
 
-// spillReadsMax bounds the chunks that are read at once for a peer.
-const spillReadsMax = 32
-
-// sendSpilled answers a Fetch from the spill, one at a time for each peer. It sends as many chunks
-// as fit a window, which bounds a round trip's writes too. A peer that got less than those would never catch up.
-func (m *Machine) sendSpilled(p *peer, f *Fetch) {
-	run := m.spill.runAfter(f.After.Index, min(m.WindowBytes, m.BacklogBytes/2))
-	if len(run) == 0 || p.readingSpill {
-		return
-	}
-	p.readingSpill = true
-	parts, reads := make([][]*entry.Entry, len(run)), make([]request, len(run))
-	for i, c := range run {
-		reads[i] = func(answered func(error)) {
-			m.env.ReadSpilled(c, max(f.After.Index, c.After.Index), func(entries []*entry.Entry, err error) {
-				if err == nil {
-					parts[i] = entries
-				}
-				answered(err)
-			})
-		}
-	}
-	together(reads, func(err error) {
-		p.readingSpill = false
-		if err != nil {
-			m.logger.Warn("cannot read the backlog from the disk for another node", "node", p.name, "error", err)
-			parts = parts[:slices.IndexFunc(parts, func(part []*entry.Entry) bool { return part == nil })]
-		}
-		if len(parts) > 0 {
-			m.env.Send(p.name, &Fetched{Attempt: f.Attempt, Entries: slices.Concat(parts...), Spilled: true})
-		}
-	})
-}
-
 // lastCommitted returns the last entry that is known to be committed. A log that lags the flushed tip lacks it.
 func (m *Machine) lastCommitted() entry.Position {
 	if m.head.Tip.Index > m.settled {
 		return m.head.Tip
 	}
 	return m.log.position(m.settled)
-}
-
-// catchUp is called while the leader's log starts after the end of this one. What lies between
-// comes from the leader's spill if this node lacks nothing before that, and else from the bucket.
-func (m *Machine) catchUp(s *follower, a *Append) {
-	if a.After.Index <= a.Spilled && m.holdsTip(m.head.Tip) {
-		s.fetchThrough = a.After.Index
-		m.fetchSpilled(s)
-	} else {
-		m.fallBehind(a.After)
-	}
-}
-
-// fetchSpilled asks the leader for the next of the entries that have left its memory.
-func (m *Machine) fetchSpilled(s *follower) {
-	if m.now >= s.fetchAt && m.settled < s.fetchThrough && !m.spillStuck() {
-		s.fetchAt = m.now + m.BucketTimeout
-		m.env.Send(s.leader.Name, &Fetch{After: m.lastCommitted()})
-	}
-}
-
-// acceptSpilled adds entries from another node's spill to the log. They are committed, so every later
-// leader has them too, and a node may take them whatever it has sealed. A candidate therefore need not
-// keep them apart until it has won, which could take more memory than it has.
-func (m *Machine) acceptSpilled(entries []*entry.Entry) {
-	if m.leader != nil || m.put != nil || !m.holdsTip(m.head.Tip) {
-		return
-	}
-	known := m.lastCommitted().Index
-	for len(entries) > 0 && entries[0].Index <= known {
-		entries = entries[1:]
-	}
-	if len(entries) == 0 {
-		return
-	}
-	if after := entries[0].Index - 1; after > m.log.last().Index || !entries[0].Follows(m.log.position(after)) {
-		return
-	}
-	last := entries[len(entries)-1]
-	m.observeEpoch(last.Epoch) // the sender may have spilled them after it followed a later leader
-	m.accept(entries)
-	m.publish(last.Index)
-	m.spill.through = max(m.spill.through, last.Index)
-	if s := m.source; s != nil {
-		s.fetchAt, s.ackDue = 0, true
-		m.fetchSpilled(s)
-	}
-	if v := m.vacancy; v != nil {
-		v.attempt = nil // the next one starts from the longer log
-	}
 }

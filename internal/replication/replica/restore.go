@@ -107,6 +107,16 @@ func (a *app) Load(done func(head.Version, func() entry.Position, error)) {
 	})
 }
 
+func (a *app) LoadSpilled(done func(func() entry.Position, error)) {
+	a.env.ReplaySpill(a.committed, func(state *store.State, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		a.catchUp(state, 0, func(state *store.State) { done(func() entry.Position { return a.adopt(state) }, nil) })
+	})
+}
+
 // catchUp applies the deferred entries to state beside the steps, until no more than so many bytes of them are left.
 func (a *app) catchUp(state *store.State, bytesLeft int64, done func(*store.State)) {
 	switch d := &a.runs; {

@@ -122,7 +122,7 @@ func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
 	if err := disk.Remove(spillDir + "/" + Must(disk.List(spillDir))[3]); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := l.Archive.EntriesAfter(l.Ctx, c, 0); err == nil {
+	if _, err := l.Archive.ChunkRecords(l.Ctx, c, 0); err == nil {
 		t.Fatal("it has read a file that is gone")
 	}
 	records := slices.Clone(l.Records[c.After.Index:c.Last.Index])
@@ -132,7 +132,7 @@ func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
 		t.Fatal("the chunk was not replaced:", err)
 	}
 	// The replica still knows the chunk by its old name.
-	Must(l.Archive.EntriesAfter(l.Ctx, c, 0))
+	Must(l.Archive.ChunkRecords(l.Ctx, c, 0))
 	Must(l.Archive.ChunkRecords(l.Ctx, Must(l.Archive.PutSpilled(l.Ctx, 1, c.After, c)), 0))
 	if l.ReopenSpill(disk); len(l.Archive.Spilled().Chunks) != 5 {
 		t.Error("the next process finds", l.Archive.Spilled().Chunks)

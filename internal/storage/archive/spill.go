@@ -140,7 +140,12 @@ func (s *Spill) check(dir, file string) (head.Chunk, error) {
 	if err != nil {
 		return head.Chunk{}, err
 	}
-	sections, err := splitSections(s.keys, spilledObject(file), 0, data[:max(0, len(data)-trailerBytes)])
+	return describeObject(s.keys, spilledObject(file), data)
+}
+
+// describeObject checks all of a chunk's object, and returns what its footer says.
+func describeObject(keys *crypt.Ring, name string, data []byte) (head.Chunk, error) {
+	sections, err := splitSections(keys, name, 0, data[:max(0, len(data)-trailerBytes)])
 	if err != nil {
 		return head.Chunk{}, err
 	}

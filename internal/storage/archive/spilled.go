@@ -128,23 +128,15 @@ func (a *Archive) SpillDamage() error {
 
 // ChunkRecords returns c's records after an index.
 func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
-	c = a.opts.Spill.current(c)
+	if c.Inline == "" {
+		c = a.opts.Spill.current(c)
+	}
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return nil, err
 	}
 	records, err := a.decodeChunk(c, blocks)
 	return slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index <= after }), err
-}
-
-// EntriesAfter returns c's entries after an index.
-func (a *Archive) EntriesAfter(ctx context.Context, c head.Chunk, after entry.Index) ([]*entry.Entry, error) {
-	records, err := a.ChunkRecords(ctx, c, after)
-	entries := make([]*entry.Entry, len(records))
-	for i, r := range records {
-		entries[i] = r.Entry
-	}
-	return entries, err
 }
 
 // PutSpilled is BuildSpilled and Put.
@@ -159,12 +151,9 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 // BuildSpilled is BuildChunk for the records of a spilled chunk that follow after.
 func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
 	if after != c.After {
-		records, err := a.ChunkRecords(ctx, c, after.Index)
+		records, err := a.RecordsBetween(ctx, c, after, c.Last.Index)
 		if err != nil {
 			return nil, err
-		}
-		if len(records) == 0 || !records[0].Follows(after) {
-			return nil, fmt.Errorf("%s: %w", spillFile(objname.Chunk(c)), errDiverged)
 		}
 		return a.BuildChunk(c.Cluster, epoch, after, records), nil
 	}
