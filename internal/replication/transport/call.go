@@ -1,92 +1,216 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
-// A call is one question and its answer, on a connection of its own. So however large it
-// is, no entry or heartbeat queues behind it. Both ends prove who they are as for a stream.
+// A call is one question and its answer, on a line: a connection that carries one call at a time. So however large it
+// is, no entry or heartbeat queues behind it. Both ends prove who they are as for a stream, and a line then serves for later calls too.
 
 const (
-	// callProtocol is agreed on in the TLS handshake, and tells a call from a stream.
+	// callProtocol is agreed on in the TLS handshake, and tells a line from a stream.
 	callProtocol = "cairn-call"
-	// callsMax is how many calls a node answers at a time, which bounds their memory. The rest wait.
-	callsMax = 4
+	// callsMax is how many calls of one peer a node answers at a time, which bounds their memory. The rest wait.
+	callsMax = 16
 	// A call ends after callSilenceMax without a byte, and after callTimeout in any case.
 	callSilenceMax = 5 * time.Second
 	callTimeout    = time.Minute
+	// lineLife is how long after its handshake a line takes calls. So a proof that is no longer good is soon asked for again.
+	lineLife      = 30 * time.Second
+	lineReadBytes = 64 << 10
 )
 
-// Call returns what the named peer's Config.Answer makes of a question. Neither may exceed FrameBytesMax.
-func (t *Transport) Call(ctx context.Context, to string, question []byte) ([]byte, error) {
-	var address string
+type line struct {
+	sock   *socket
+	secure *tls.Conn
+	made   time.Time
+}
+
+// lines are what a transport keeps for calls, in both directions.
+type lines struct {
+	mu        sync.Mutex
+	idle      map[lineEnd][]*line      // nil if none are kept
+	answering map[string]chan struct{} // has an element for each call of that peer that is being answered
+}
+
+type lineEnd struct{ name, address string }
+
+// take returns the idle line that was used last, or nil.
+func (ls *lines) take(to lineEnd) *line {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	idle := ls.idle[to]
+	if len(idle) == 0 {
+		return nil
+	}
+	l := idle[len(idle)-1]
+	ls.idle[to] = slices.Delete(idle, len(idle)-1, len(idle))
+	return l
+}
+
+// keep has l wait for the next call, or closes it.
+func (ls *lines) keep(to lineEnd, l *line) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.idle == nil || len(ls.idle[to]) == callsMax || time.Since(l.made) >= lineLife {
+		l.sock.Close()
+	} else {
+		ls.idle[to] = append(ls.idle[to], l)
+	}
+}
+
+// closeOld closes the idle lines that have had their life, until ctx ends, and then all.
+func (ls *lines) closeOld(ctx context.Context) {
+	for over := false; !over; {
+		over = wait.Sleep(ctx, time.Second) != nil
+		ls.mu.Lock()
+		for to, idle := range ls.idle {
+			ls.idle[to] = slices.DeleteFunc(idle, func(l *line) (old bool) {
+				if old = over || time.Since(l.made) >= lineLife; old {
+					l.sock.Close()
+				}
+				return old
+			})
+			if len(ls.idle[to]) == 0 {
+				delete(ls.idle, to)
+			}
+		}
+		if over {
+			ls.idle = nil
+		}
+		ls.mu.Unlock()
+	}
+}
+
+func (ls *lines) turnsOf(name string) chan struct{} {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.answering[name] == nil {
+		ls.answering[name] = make(chan struct{}, callsMax)
+	}
+	return ls.answering[name]
+}
+
+// Call returns what the named peer's Config.Answer makes of a question, which it may get twice. Neither may exceed FrameBytesMax.
+func (t *Transport) Call(ctx context.Context, name string, question []byte) (answer []byte, err error) {
+	to := lineEnd{name: name}
 	t.mu.Lock()
-	if l := t.links[to]; l != nil {
-		address = l.address
+	if l := t.links[name]; l != nil {
+		to.address = l.address
 	}
 	t.mu.Unlock()
-	if address == "" {
+	if to.address == "" {
 		return nil, errors.New("its address is not known")
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	config := t.config.Credentials.tls.Clone()
-	config.NextProtos = []string{callProtocol}
-	sock, secure, err := reach(ctx, address, config)
+	if l := t.lines.take(to); l != nil {
+		// The process at its other end may have been replaced since.
+		if answer, err = t.callOn(ctx, to, l, question); err == nil || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			return answer, err
+		}
+	}
+	l, err := t.openLine(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := t.greet(ctx, secure, to); err != nil {
-		return nil, fmt.Errorf("greet %s: %w", address, err)
-	}
-	t.count(sock, to)
-	sock.watchReads(recordBytes, callSilenceMax, func() {})
-	if err := writeFrame(secure, question); err != nil {
-		return nil, err
-	}
-	return readFrame(secure)
+	return t.callOn(ctx, to, l, question)
 }
 
-// answerCall serves the call of a peer that has proved who it is. If it fails, the caller sees the connection close.
-func (t *Transport) answerCall(ctx context.Context, sock *socket, conn *tls.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (t *Transport) openLine(ctx context.Context, to lineEnd) (*line, error) {
+	config := t.config.Credentials.tls.Clone()
+	config.NextProtos = []string{callProtocol}
+	sock, secure, err := reach(ctx, to.address, config)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { sock.Close() })()
+	if _, err := t.greet(ctx, secure, to.name); err != nil {
+		sock.Close()
+		return nil, fmt.Errorf("greet %s: %w", to.address, err)
+	}
+	t.count(sock, to.name)
+	sock.watchReads(lineReadBytes, callSilenceMax, func() {})
+	return &line{sock, secure, time.Now()}, nil
+}
+
+func (t *Transport) callOn(ctx context.Context, to lineEnd, l *line, question []byte) (answer []byte, err error) {
+	spare := context.AfterFunc(ctx, func() { l.sock.Close() })
+	if err = writeFrame(l.secure, question); err == nil {
+		answer, err = readFrame(l.secure)
+	}
+	if spare() && err == nil {
+		t.lines.keep(to, l)
+	} else {
+		l.sock.Close()
+	}
+	return answer, err
+}
+
+// answerCalls serves the line of a peer that has proved who it is. If a call fails, the caller sees the connection close.
+func (t *Transport) answerCalls(ctx context.Context, peer string, sock *socket, conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, lineLife+callTimeout)
 	defer cancel()
 	closeWhenDone(ctx, sock)
 	t.writeWithProof(conn, welcome{incarnation: t.config.Self.Incarnation}.encode(), listener)
-	select {
-	case t.answering <- struct{}{}:
-		defer func() { <-t.answering }()
-	case <-ctx.Done():
-		return
-	}
-	sock.watchReads(recordBytes, callSilenceMax, func() {})
-	if question, err := readFrame(conn); err == nil {
-		_ = writeFrame(conn, t.config.Answer(ctx, question))
+	sock.watchReads(recordBytes, lineLife+callSilenceMax, func() {})
+	for turns, err := t.lines.turnsOf(peer), sock.holdWrites(); err == nil; {
+		var length uint32
+		if length, err = readLength(conn); err != nil {
+			return
+		}
+		select {
+		case turns <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		var question []byte
+		if question, err = readBytes(conn, length); err == nil {
+			err = cmp.Or(writeFrame(conn, t.config.Answer(ctx, question)), sock.flush())
+		}
+		<-turns
 	}
 }
 
+// writeFrame sends a short frame as one record of TLS.
 func writeFrame(w io.Writer, frame []byte) error {
-	f := newFrameWriter(w, false)
-	f.writeFrames(frame)
-	return f.flush()
+	first := frame[:min(len(frame), recordBytes-4)]
+	_, err := w.Write(append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(first)), uint32(len(frame))), first...))
+	if err == nil && len(first) < len(frame) {
+		_, err = w.Write(frame[len(first):])
+	}
+	return err
 }
 
 func readFrame(r io.Reader) ([]byte, error) {
-	var length uint32
-	if err := binary.Read(r, binary.LittleEndian, &length); err != nil {
+	length, err := readLength(r)
+	if err != nil {
 		return nil, err
 	}
-	if length > FrameBytesMax {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrCorrupt, length)
+	return readBytes(r, length)
+}
+
+func readLength(r io.Reader) (length uint32, err error) {
+	if err = binary.Read(r, binary.LittleEndian, &length); err == nil && length > FrameBytesMax {
+		err = fmt.Errorf("%w: a frame of %d bytes", codec.ErrCorrupt, length)
 	}
+	return length, err
+}
+
+func readBytes(r io.Reader, length uint32) ([]byte, error) {
 	frame := make([]byte, length)
 	_, err := io.ReadFull(r, frame)
 	return frame, err

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -61,5 +62,59 @@ func TestBothEndsOfACallMustHaveAKeyFromTheBucket(t *testing.T) {
 	}
 	if _, err := a.Call(t.Context(), "b", []byte("?")); err == nil {
 		t.Error("a stranger was believed")
+	}
+}
+
+func TestCallsShareALineUntilItsProcessIsReplaced(t *testing.T) {
+	t.Parallel()
+	var d directory
+	var connections atomic.Int64
+	echo := func(c *Config) { c.Answer = func(_ context.Context, question []byte) []byte { return question } }
+	a, b := d.start(t, "a"), d.start(t, "b", echo, func(c *Config) {
+		c.Bytes = func(string) (sent, received func(float64)) { connections.Add(1); return nil, nil }
+	})
+	connect(a, b)
+	call := func(bytes int) {
+		t.Helper()
+		if answer, err := a.Call(t.Context(), "b", make([]byte, bytes)); err != nil || len(answer) != bytes {
+			t.Fatalf("a call of %d bytes got %d: %v", bytes, len(answer), err)
+		}
+	}
+	before := connections.Load()
+	for _, bytes := range []int{0, 1, recordBytes - 4, recordBytes, 1 << 20, 5} {
+		call(bytes)
+	}
+	if made := connections.Load() - before; made != 1 {
+		t.Errorf("the calls made %d connections", made)
+	}
+	b.Close()
+	d.start(t, "b", echo, func(c *Config) {
+		c.Listener.Close()
+		c.Listener, c.Self.Address = must(net.Listen("tcp", b.Address)), b.Address
+	})
+	call(1)
+}
+
+func TestOnePeersCallsHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	var d directory
+	begun := make(chan struct{})
+	a, b, c := d.start(t, "a"), d.start(t, "b"), d.start(t, "c", func(c *Config) {
+		c.Answer = func(ctx context.Context, question []byte) []byte {
+			if len(question) > 0 {
+				begun <- struct{}{}
+				<-ctx.Done()
+			}
+			return nil
+		}
+	})
+	connect(a, c)
+	connect(b, c)
+	for range callsMax {
+		go a.Call(t.Context(), "c", []byte("wait"))
+		<-begun
+	}
+	if _, err := b.Call(t.Context(), "c", nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -112,6 +112,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	if err != nil {
 		return false, err
 	}
+	closeWhenDone(ctx, sock)
 	incarnation, err := t.greet(ctx, secure, l.name)
 	if err == nil {
 		err = sock.holdWrites()

@@ -119,7 +119,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 
 	silent, greeting quota.Pending // see handshakesMax
-	answering        chan struct{} // has an element for each call that is being answered
+	lines            lines
 
 	mu      sync.Mutex // guards the maps, and the links' mutable fields
 	links   map[string]*link
@@ -130,16 +130,17 @@ type Transport struct {
 func Start(c Config) *Transport {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
-		config:    c,
-		keys:      newKeyring(c),
-		ledgers:   ledgers{Quoting: c.Quoting, open: map[head.Member]*ledger{}},
-		warnings:  rate.Sometimes{First: 3, Interval: 10 * time.Second},
-		answering: make(chan struct{}, callsMax),
-		links:     map[string]*link{},
-		inbound:   map[string]*inbound{},
+		config:   c,
+		keys:     newKeyring(c),
+		ledgers:  ledgers{Quoting: c.Quoting, open: map[head.Member]*ledger{}},
+		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Second},
+		lines:    lines{idle: map[lineEnd][]*line{}, answering: map[string]chan struct{}{}},
+		links:    map[string]*link{},
+		inbound:  map[string]*inbound{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.goroutines.Go(t.listen)
+	t.goroutines.Go(func() { t.lines.closeOld(t.ctx) })
 	return t
 }
 

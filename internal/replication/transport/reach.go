@@ -12,7 +12,7 @@ import (
 // roundTripMax is how long connecting may take, and then each step of the handshake.
 const roundTripMax = 5 * time.Second
 
-// reach returns a connection on which TLS is set up, and closes it when ctx ends.
+// reach returns a connection on which TLS is set up. The caller must close it.
 //
 // A try that is slow may be to a distant peer, or may have been lost in a partition that has
 // healed since. So it goes on, and another begins beside it. The first to end decides.
@@ -37,9 +37,7 @@ func reach(ctx context.Context, address string, config *tls.Config) (sock *socke
 			over = true
 		}
 	}
-	if tries.Wait(); err == nil {
-		closeWhenDone(ctx, sock)
-	}
+	tries.Wait()
 	return sock, secure, err
 }
 
