@@ -38,6 +38,8 @@ type Config struct {
 	Name     string
 	Zone     string
 	ReadOnly bool
+	// Light is for a node that serves clients without a vote: see docs/operate/light-nodes.md.
+	Light bool
 	// EncryptionKeyFile is for a cluster that [InitEncrypted] has made, or that has no Bucket.
 	EncryptionKeyFile string
 
@@ -118,7 +120,7 @@ func (c *Config) nodeConfig() (node.Config, error) {
 	if err := p.Succession.UnmarshalText([]byte(cmp.Or(c.Succession, p.Succession.String()))); err != nil {
 		return n, fmt.Errorf("--succession %q: %w", c.Succession, err)
 	}
-	p.Zone, p.ConfirmFromDisk, p.TrustDisks = c.Zone, c.ConfirmFromDisk, c.TrustDisks
+	p.Zone, p.Light, p.ConfirmFromDisk, p.TrustDisks = c.Zone, c.Light, c.ConfirmFromDisk, c.TrustDisks
 	p.Replicas = cmp.Or(c.Replicas, p.Replicas)
 	p.Lease = cmp.Or(c.Lease, p.Lease)
 	p.LeaderTimeout = cmp.Or(c.LeaderTimeout, p.LeaderTimeout)
@@ -130,7 +132,7 @@ func (c *Config) nodeConfig() (node.Config, error) {
 
 	n.FillDefaults(node.Given{
 		Name: c.Name != "", Replicas: c.Replicas != 0, FlushInterval: c.FlushInterval != 0,
-		Retention: c.Retention != nil, RestorePeriod: c.RestorePeriod != nil, DeleteGrace: c.DeleteGrace != nil,
+		Retention: c.Retention != nil, RestorePeriod: c.RestorePeriod != nil, DeleteGrace: c.DeleteGrace != nil, CacheBytes: c.CacheBytes != nil,
 	})
 	return n, nil
 }

@@ -401,6 +401,9 @@ Each is true of the commits that it names.
 - [988](988-a-clone-and-no-backlog.md) A clone, and a node with no backlog
 - [1080](1080-a-head-that-a-peer-sends.md) A head that a peer sends
 - [989](989-trying-the-look-at-a-start.md) Trying the look at a start, and the bound on repeated uploads
+- [1050](1050-light-nodes.md) Light nodes
+- [1051](1051-peers-before-the-bucket.md) Peers before the bucket
+- [1052](1052-a-list-keeps-its-view.md) A list keeps its view
 
 ## Bugs
 

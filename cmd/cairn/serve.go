@@ -79,7 +79,7 @@ func completeConfig(cfg *node.Config, flags *pflag.FlagSet) error {
 	cfg.InitIfEmpty = cfg.InitIfEmpty || flags.NFlag() == 0 && !hasSettingInEnvironment()
 	cfg.FillDefaults(node.Given{
 		Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval"),
-		Retention: given("retention"), RestorePeriod: given("restore-period"), DeleteGrace: given("delete-grace"),
+		Retention: given("retention"), RestorePeriod: given("restore-period"), DeleteGrace: given("delete-grace"), CacheBytes: given("cache-bytes"),
 	})
 	return nil
 }
@@ -100,6 +100,9 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
 	// snapshot of a cluster that is down. The gain was not measured. See journal/bugs/bug-X9-a-read-only-node-is-asked-for-the-present.md.
 	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
+	// This gains a node that serves any amount of data from 5 GB of disk, and syncs no write. It is off because such a node cannot vote,
+	// and fetches most values from other nodes. Give it to the nodes beyond --replicas. See journal/1050-light-nodes.md.
+	flags.BoolVar(&cfg.Protocol.Light, "light", false, "serve clients without a vote or a log, and get large values from the full nodes; with enough disk, turn full if a voter is lost")
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients, or several with commas")
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
@@ -184,7 +187,7 @@ func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.DurationVar(&p.RestorePeriod, "restore-period", p.RestorePeriod, "how far back a restore can go, even past a compaction"+ofCluster)
 	flags.DurationVar(&p.DeleteGrace, "delete-grace", p.DeleteGrace, "how long an object outlives the last head that named it"+ofCluster)
 	sizeFlag(flags, &cfg.Policy.SnapshotBytes, "snapshot-bytes", cfg.Policy.SnapshotBytes, "least writes between two snapshots")
-	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", cfg.CacheBytes, "local disk for history read from the bucket")
+	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", cfg.CacheBytes, "local disk for history read from the bucket; with --light also for values, and by default 4GiB")
 }
 
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {

@@ -128,6 +128,25 @@ func TestTheNodesAndTheFirstInstallGetTheEncryptionKey(t *testing.T) {
 	}
 }
 
+func TestLightNodesAreASetOfTheirOwn(t *testing.T) {
+	objects := render(t, chart, append(slices.Clone(everything), "--set=light.nodes=6")...)
+	full, light := find[*appsv1.StatefulSet](render(t, chart, everything...)), find[*appsv1.StatefulSet](objects)
+	require.Contains(t, objects, full)
+	service, pod := find[*corev1.Service](objects), light.Spec.Template
+	for _, selector := range []map[string]string{light.Spec.Selector.MatchLabels, service.Spec.Selector, find[*policyv1.PodDisruptionBudget](objects).Spec.Selector.MatchLabels} {
+		require.True(t, labels.SelectorFromSet(selector).Matches(labels.Set(pod.Labels)))
+		require.False(t, labels.SelectorFromSet(selector).Matches(labels.Set(full.Spec.Template.Labels)))
+	}
+	require.False(t, labels.SelectorFromSet(full.Spec.Selector.MatchLabels).Matches(labels.Set(pod.Labels)))
+	require.Equal(t, "6 10Gi prod-cairn-light", fmt.Sprint(*light.Spec.Replicas, " ", light.Spec.VolumeClaimTemplates[0].Spec.Resources.Requests.Storage(), " ", light.Spec.ServiceName))
+	require.Equal(t, service.Name, light.Spec.ServiceName)
+	require.Subset(t, pod.Spec.Containers[0].Args, []string{"--light", "--client-advertise=https://$(POD_NAME).prod-cairn-light.space.svc:2379"})
+	require.NotContains(t, full.Spec.Template.Spec.Containers[0].Args, "--light")
+	require.Equal(t, full.Spec.Template.Spec.Volumes, pod.Spec.Volumes)
+	require.Equal(t, full.Spec.Template.Spec.ServiceAccountName, pod.Spec.ServiceAccountName)
+	require.Contains(t, fmt.Sprint(objects), "*.prod-cairn-light.space.svc")
+}
+
 func TestOnlyTheFirstInstallMakesACluster(t *testing.T) {
 	for _, arg := range []string{"--is-upgrade", "--set=init=false"} {
 		require.Nil(t, find[*batchv1.Job](render(t, chart, append(slices.Clone(least), arg)...)), arg)
@@ -136,12 +155,13 @@ func TestOnlyTheFirstInstallMakesACluster(t *testing.T) {
 
 func TestBadValuesAreRefusedWithTheirCause(t *testing.T) {
 	for values, cause := range map[string]string{
-		"tls.insecure=true":                                  "set bucket",
-		"tls.insecure=true,bucket=file:///data":              "set bucket",
-		"bucket=s3://b/p":                                    "exactly one of",
-		"bucket=s3://b/p,tls.insecure=true,tls.secretName=s": "exactly one of",
-		"bucket=s3://b/p,tls.insecure=true,replicas=5":       "replicas",
-		"bucket=s3://b/p,tls.insecure=true,memory=12GB":      "memory",
+		"tls.insecure=true":                                       "set bucket",
+		"tls.insecure=true,bucket=file:///data":                   "set bucket",
+		"bucket=s3://b/p":                                         "exactly one of",
+		"bucket=s3://b/p,tls.insecure=true,tls.secretName=s":      "exactly one of",
+		"bucket=s3://b/p,tls.insecure=true,replicas=5":            "replicas",
+		"bucket=s3://b/p,tls.insecure=true,memory=12GB":           "memory",
+		"bucket=s3://b/p,tls.insecure=true,nodes=2,light.nodes=3": "at least voters",
 	} {
 		if _, complaint, err := helm(t, "template", chart, "--set="+values); err == nil || !strings.Contains(complaint, cause) {
 			t.Errorf("%s gave %v: %s", values, err, complaint)

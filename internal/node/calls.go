@@ -33,7 +33,7 @@ const catchUpTimeout = 500 * time.Millisecond
 // vouchTimeout is how long a node may read its values before it says that it stays. It is less than askTimeout.
 const vouchTimeout = 2500 * time.Millisecond
 
-// calls is the member as it asks and answers those questions. It implements history.Peers.
+// calls is the member as it asks and answers those questions.
 type calls member
 
 // Names returns the other nodes that this one hears, voters first.
@@ -49,22 +49,6 @@ func (c *calls) Names() []string {
 		}
 	}
 	return append(voters, learners...)
-}
-
-func (c *calls) Values(ctx context.Context, name string, kvs []*entry.KeyValue) (values [][]byte, _ error) {
-	question := []byte{askValues}
-	for _, kv := range kvs {
-		question = entry.AppendVersion(question, kv)
-	}
-	answer, err := c.transport.Call(ctx, name, question)
-	if err != nil {
-		return nil, err
-	}
-	r := codec.NewReader(answer)
-	for range kvs {
-		values = append(values, r.Bytes())
-	}
-	return values, r.Finish()
 }
 
 // meterOf returns the way to another node's meter.
@@ -111,7 +95,7 @@ func (c *calls) localChunk(chunk head.Chunk) []byte {
 type holding byte
 
 const (
-	holdsNothing holding = iota // it is stopping too, is behind, or does not answer
+	holdsNothing holding = iota // it is stopping too, is light, is behind, or does not answer
 	holdsKeys                   // it lacks some values, or had no time to read them
 	holdsAll
 )
@@ -145,6 +129,9 @@ func (c *calls) bestHolding(ctx context.Context, at entry.Position) (best holdin
 // ownHolding looks at stopping last. A node sets that before it asks, so of several that stop
 // together, at least one is told by all the others that they hold nothing.
 func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
+	if (*member)(c).Status().Light {
+		return holdsNothing
+	}
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
@@ -172,17 +159,7 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 	r := codec.NewReader(question[1:])
 	switch question[0] {
 	case askValues:
-		var kvs []*entry.KeyValue
-		for r.Len() > 0 {
-			kv := entry.ReadVersion(&r, nil, new(entry.KeyValue))
-			if kv == nil || r.Err() != nil {
-				return nil
-			}
-			kvs = append(kvs, kv)
-		}
-		for _, value := range c.history.LocalValues(ctx, kvs) {
-			answer = codec.AppendBytes(answer, value)
-		}
+		answer = c.answerValues(ctx, &r)
 	case askLoan:
 		answer = c.lender.Answer(ctx, question[1:])
 	case askChunk:

@@ -35,6 +35,7 @@ func (m *member) keepCheckpoint(ctx context.Context) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		m.awaitTurningFull(ctx)
 		m.checkpoint.Run(ctx, checkpointed{m})
 	}()
 	<-ctx.Done()

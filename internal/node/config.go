@@ -129,6 +129,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
 	case p.ConfirmFromDisk && (p.Replicas != 1 || c.ReadOnly):
 		return errors.New("--confirm-from-disk is for a single node: it does not go with --read-only, or --replicas above 1")
+	case p.Light && (p.ConfirmFromDisk || c.ReadOnly):
+		return errors.New("--light is for a node that follows a cluster's full nodes: it does not go with --read-only or --confirm-from-disk")
+	case p.Light && c.CacheBytes < lightCacheBytesMin:
+		return fmt.Errorf("--cache-bytes %d: a --light node needs at least %dMiB", c.CacheBytes, lightCacheBytesMin/mib)
 	case p.Lease < time.Second:
 		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
 	case p.LeaderTimeout < p.LeaderTimeoutMin():

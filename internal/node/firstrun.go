@@ -26,9 +26,9 @@ const (
 )
 
 // Given says which fields of a Config the operator has set.
-type Given struct{ Name, Replicas, FlushInterval, Retention, RestorePeriod, DeleteGrace bool }
+type Given struct{ Name, Replicas, FlushInterval, Retention, RestorePeriod, DeleteGrace, CacheBytes bool }
 
-// FillDefaults sets the defaults that depend on whether the node is a single one.
+// FillDefaults sets the defaults that depend on whether the node is a single one, or a light one.
 func (c *Config) FillDefaults(given Given) {
 	if c.given = given; !given.Name {
 		if c.Name = FirstRunName; c.Bucket != "" {
@@ -42,6 +42,9 @@ func (c *Config) FillDefaults(given Given) {
 	if !given.FlushInterval && c.Bucket != "" && p.ConfirmFromDisk {
 		p.FlushInterval = ThriftyFlushInterval
 	}
+	if !given.CacheBytes && p.Light {
+		c.CacheBytes = LightCacheBytes
+	}
 }
 
 // useOwnBucket completes a Config that names no bucket. What only a node of a larger cluster would say shows that --bucket was forgotten.
@@ -52,6 +55,7 @@ func (c *Config) useOwnBucket() (err error) {
 		flag  string
 	}{
 		{c.ReadOnly, "--read-only"},
+		{c.Protocol.Light, "--light"},
 		{c.Protocol.Replicas > 1, "--replicas above 1"},
 		{c.Protocol.Zone != "", "--zone"},
 		{c.PeerAdvertise != "", "--peer-advertise"},

@@ -37,7 +37,9 @@ const (
 
 // leave implements role.
 func (m *member) leave(ctx context.Context) error {
-	m.stopping.Store(true)
+	if m.stopping.Store(true); m.Status().Light {
+		return m.leaveLightly(ctx)
+	}
 	doubt := m.awaitOtherCopy(ctx)
 	lost := errors.As(doubt, new(*archive.DamageError))
 	if !lost && (doubt != nil || m.Status().HeadLost != nil) && m.bucketWasEmptied(ctx) {

@@ -85,7 +85,12 @@ func (m *member) noteRoom() {
 }
 
 // logReserveBytes lets the local log grow by a whole backlog in memory, and have as much again to be written afresh.
-func (m *member) logReserveBytes() int64 { return 2 * m.limits().BacklogBytesMax }
+func (m *member) logReserveBytes() int64 {
+	if m.Status().Light {
+		return 0
+	}
+	return 2 * m.limits().BacklogBytesMax
+}
 
 // mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
 func (m *member) mendSpill(ctx context.Context) {

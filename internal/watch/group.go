@@ -33,6 +33,7 @@ type group struct {
 	helpersMax   int   // goroutines that may help to unpack a plan's values
 	history      *history.History
 	shared       *sharedEvents
+	live         bool // it is the hub's own, and has only recent records
 
 	matching sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   rangeIndex
@@ -184,13 +185,18 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 		}
 		c := changeOf(record, i, p.compacted, shared)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
+		wantsPrevious := false
 		for _, in := range p.hits {
 			p.count += len(in.members)
 			for _, m := range in.members {
+				wantsPrevious = wantsPrevious || m.PrevKV
 				if record.Revision >= m.from && !m.filters(c.kv) {
 					p.debts = append(p.debts, delivery{m, c.event(m.PrevKV, &p.loader)})
 				}
 			}
+		}
+		if wantsPrevious && g.live {
+			g.history.NoteWatched(c.kv)
 		}
 		p.events = c.appendEncoded(p.events)
 	}

@@ -73,6 +73,7 @@ const shortLease = 5 * time.Second
 // A setup is the cluster and the load of a story.
 type setup struct {
 	nodes, replicas int // 0 means 3
+	lights          int // more nodes, with --light
 	flags           []string
 	zones           []string // of each node
 	keepHistory     bool     // no client compacts
@@ -120,6 +121,13 @@ func begin(t *testing.T, s setup) *trial {
 		EmulatorFlags: bucketProfile.Args()}, s.diskBytes)
 	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
+	for range s.lights {
+		_, err := c.AddNode("--light")
+		tr.must(err)
+	}
+	if s.lights > 0 {
+		tr.must(c.AwaitReady(tr.patience()))
+	}
 
 	size := sized(load.Small, load.Full)
 	size.Keys = cmp.Or(s.keys, size.Keys)
@@ -128,7 +136,7 @@ func begin(t *testing.T, s setup) *trial {
 	}
 	if s.cold {
 		size.ValueSwaps = size.Writes / 3
-		tr.keepRotting()
+		tr.keepRotting(c.Nodes()...)
 	}
 	var err error
 	if s.routes == nil {

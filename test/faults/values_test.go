@@ -28,11 +28,11 @@ const rotInterval = 50 * time.Millisecond
 
 func valuesDir(n *cluster.Node) string { return filepath.Join(n.DataDir, "values") }
 
-// keepRotting destroys the cached values of the present nodes, again and again until the test ends.
-func (tr *trial) keepRotting() {
+// keepRotting destroys the cached values of some nodes, again and again until the test ends.
+func (tr *trial) keepRotting(nodes ...*cluster.Node) {
 	var rotting sync.WaitGroup
 	ctx, cancel := context.WithCancel(tr.Context())
-	for _, n := range tr.cluster.Nodes() {
+	for _, n := range nodes {
 		rotting.Go(func() {
 			for wait.Sleep(ctx, rotInterval) == nil {
 				files, _ := filepath.Glob(filepath.Join(valuesDir(n), "*"))

@@ -57,6 +57,18 @@ func TestOneLightNodeTakesTheSeatOfALostVoterInItsZone(t *testing.T) {
 	})
 }
 
+func TestARecruitWritesOnlyWhatTheBucketLacks(t *testing.T) {
+	p := lightPlan(roomyLight)
+	p.config.WindowBytes, p.diskLatency = 2<<10, 30*ms
+	tell(t, p, func(w *world) {
+		rebuild := destruction(w, w.others(w.holder())[0])
+		w.until("it is recruited", func() bool { return len(w.lightNodes()) == 0 })
+		w.runFor(1500 * ms)
+		w.expect(w.head.Voters.Names(w.nodes[3].name), "it votes")
+		rebuild()
+	})
+}
+
 func TestARollingRestartLeavesLightNodesLight(t *testing.T) {
 	tell(t, lightPlan(roomyLight, roomyLight), func(w *world) {
 		for _, n := range w.nodes {
@@ -158,6 +170,8 @@ func init() {
 			{light, "return 0, s.matched", "return s.matched, s.matched"}}},
 		mistake{name: "a light node stays so under a voter's name", story: "TestVotersThatWereLightOutlastAPowerCut", edits: []edit{
 			{light, "m.head.Voters.Names(m.Self.Name)", "false"}}},
+		mistake{name: "a recruit writes its whole memory", story: "TestARecruitWritesOnly", edits: []edit{
+			{light, "m.disk.synced < m.disposableOnDisk()", "false"}}},
 		mistake{name: "any light node is recruited", story: "TestALeaderSaysThatItsLightNodesAreTooSmall", edits: []edit{
 			{light, "p.ack.HasRoom && ", ""}}},
 		mistake{name: "a light node is recruited at once", story: "TestARollingRestartLeavesLightNodesLight", edits: []edit{

@@ -37,6 +37,7 @@ const readyTimeout = 10 * time.Minute
 type Config struct {
 	Dir        string // the parent of each system's own directory
 	Nodes      int
+	LightNodes int // of those
 	Cairn      cluster.Config // all but Dir and Nodes
 	EtcdBinary string         // if empty, the one that test/etcd pins is built
 	// BucketDir, unless it is empty, is the parent of the emulator's directory.
@@ -143,6 +144,9 @@ func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 			return err
 		}
 		n.Launcher = s.launcher(i)
+		if i >= c.Nodes-c.LightNodes {
+			n.Flags = append(n.Flags, "--light")
+		}
 		if c.Machines {
 			m := s.Machines[i]
 			n.ClientAddress, n.PeerAddress, n.HTTPAddress = m.clientAddress(), m.peerAddress(), m.httpAddress()

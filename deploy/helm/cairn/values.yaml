@@ -10,6 +10,12 @@ nodes: 3
 # So many of the nodes vote. The rest serve reads and watches.
 voters: 3
 
+# More nodes, which only serve clients, from a small disk: see docs/operate/light-nodes.md. They have a Service of their own, NAME-light,
+# for which the certificate must be good too. With as much storage as the others, one of them takes the place of a voter that is lost.
+light:
+  nodes: 0
+  storage: 10Gi
+
 # `helm upgrade` is refused unless every pod is ready, since Kubernetes would stop one regardless.
 # This accepts that the cluster may stop, as for an upgrade that mends the pods. Give the number that the refusal names.
 # That is the release's next revision, so the value does nothing in the later upgrades that Helm carries it into.

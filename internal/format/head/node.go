@@ -27,6 +27,8 @@ type Node struct {
 	Identity uint64 `json:"identity,string,omitempty"`
 	// Zone is the process's --zone, or empty.
 	Zone string `json:"zone,omitempty"`
+	// Light says that the process keeps no log, and few values.
+	Light bool `json:"light,omitempty"`
 	// MemoryBytes is the process's --memory-bytes.
 	MemoryBytes int64 `json:"memory_bytes"`
 	// DiskBytes is the size of the file system that has its --data-dir.

@@ -37,7 +37,10 @@ func (m *Machine) turnFullIfNeeded() {
 	default:
 		return
 	}
-	m.Light = false
+	m.Light, m.record.Light = false, false
+	m.record.Serial++
+	// Or it would first write all that is still in its memory, though the bucket has that.
+	m.disk.replace = m.disk.replace || m.disk.synced < m.disposableOnDisk()
 }
 
 // recruitAfter is long enough for a voter to restart.

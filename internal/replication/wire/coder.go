@@ -74,6 +74,17 @@ func (c *coder) position(p *entry.Position) {
 	}
 }
 
+func (c *coder) revisions(all *[]int64) {
+	if !c.decoding {
+		c.out = binary.AppendUvarint(c.out, uint64(len(*all)))
+	} else if n := c.in.Count(); n > 0 {
+		*all = make([]int64, n)
+	}
+	for i := range *all {
+		numbers(c, &(*all)[i])
+	}
+}
+
 func (c *coder) memberState(s *protocol.MemberState) {
 	if !c.decoding {
 		c.out = append(c.out, byte(*s))

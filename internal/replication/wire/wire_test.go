@@ -29,6 +29,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 		store.Result{Revision: 7, Wrote: true},
 		head.NodeVersion{Node: head.Node{Serial: 4, Seen: h.Mark()}, ETag: "tag"},
 		head.Member{Name: "leader", Incarnation: 3},
+		[]int64{2, 1 << 50},
 		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},
 	}
 	v := reflect.ValueOf(m).Elem()

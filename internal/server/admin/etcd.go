@@ -21,7 +21,7 @@ func (out emitter) etcd(v *nodeState, m *Metrics) {
 		gauge("etcd_server_has_leader", "1 while this node has a leader to send writes to.", oneIf(v.hasLeader()))
 		if v.started {
 			gauge("etcd_server_is_leader", "1 while this node leads.", oneIf(v.role() == status.Leader))
-			gauge("etcd_server_is_learner", "1 while this node follows without a vote.", oneIf(v.role() == status.Learner))
+			gauge("etcd_server_is_learner", "1 while this node follows without a vote.", oneIf(v.role() == status.Learner || v.role() == status.Light))
 			counter("etcd_server_leader_changes_seen_total", "Takeovers since this node started, clean handovers included.", float64(max(v.Head.Takeovers(), v.earlierTakeovers)-v.earlierTakeovers))
 		}
 		counter("etcd_server_proposals_failed_total", "Writes that got no verdict.", readCounter(m.refused)+readCounter(m.unknown))

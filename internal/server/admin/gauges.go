@@ -73,6 +73,7 @@ func (out emitter) values(v *nodeState) {
 	out.gauge("value_cache_disk_bytes", "Bytes that the cache of large values takes on the local disk.", float64(v.values.DiskBytes))
 	out.gauge("value_cache_memory_bytes", "Bytes of values that are in memory because the disk could not take them.", float64(v.values.MemoryBytes))
 	out.emit(prometheus.CounterValue, "value_cache_lost_total", "Values that the cache found damaged or gone, or gave up for want of room.", float64(v.values.Lost), nil)
+	out.emit(prometheus.CounterValue, "values_from_peers_total", "Values that other nodes have given this one.", float64(v.values.FromPeers), nil)
 	out.emit(prometheus.CounterValue, "values_from_bucket_total", "Values that a request had to wait for the bucket for.", float64(v.values.FromBucket), nil)
 }
 

@@ -54,11 +54,12 @@ var (
 	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
 	ofTLS        = kind{name: "certificates", after: 3 * time.Second}   // a certificate and its key are not replaced at one instant
 	ofKeys       = kind{name: "encryption_key", after: 3 * time.Second} // nor is a file written at one instant
+	ofSeats      = kind{name: "too_few_full_nodes"}
 	ofRoom       = kind{name: "backlog_on_disk"}
 	ofLeader     = kind{name: "at_leader"}
 	ofFollowers  = kind{name: "at_followers", after: 3 * time.Second} // they may be the last to see an outage end
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofKeys, ofLeader, ofFollowers}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofSeats, ofBucket, ofTLS, ofKeys, ofLeader, ofFollowers}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -93,13 +94,16 @@ func (v *nodeState) problems() Problems {
 	case v.stuck: // so the rest is stale
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
-		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.seatProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
 	}
 	if all.Level() < Unsafe { // or else the followers' trouble is likely to be the same
 		all = append(all, v.followersProblem())
 	}
 	if v.Guest {
 		all = append(all, routine.problem(Unsafe, "started without the bucket, and has no vote until that is back"))
+	}
+	if all.Level() < Unsafe && !v.Ready && v.Light {
+		all = append(all, routine.problem(Unsafe, "catching up, or stopping"))
 	}
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
@@ -209,13 +213,22 @@ func (v *nodeState) leaderProblem() Problem {
 // followersProblem is how a leader knows that nobody could take over from it.
 func (v *nodeState) followersProblem() (p Problem) {
 	for _, f := range v.Followers {
-		if r := v.told[f.Name]; r.level >= Unsafe {
+		switch r := v.told[f.Name]; {
+		case f.Light:
+		case r.level >= Unsafe:
 			p = ofFollowers.problem(Unsafe, "no other node could take over; at "+f.Name+": "+r.text)
-		} else if f.Live {
+		case f.Live:
 			return Problem{}
 		}
 	}
 	return p
+}
+
+func (v *nodeState) seatProblem() Problem {
+	if v.LacksFullNodes {
+		return ofSeats.problem(Warning, fmt.Sprintf("%d of --replicas %d nodes vote, and the light nodes have too little disk or memory to: start another full node", len(v.Head.Voters), v.Head.Replicas))
+	}
+	return Problem{}
 }
 
 func (v *nodeState) diskProblem() Problem {

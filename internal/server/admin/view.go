@@ -93,6 +93,8 @@ func (v *nodeState) role() status.Role {
 		return status.Leader
 	case v.Standing == protocol.Voting:
 		return status.Voter
+	case v.Standing == protocol.Learner && v.Light:
+		return status.Light
 	case v.Standing == protocol.Learner:
 		return status.Learner
 	}

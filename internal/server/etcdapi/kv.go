@@ -67,6 +67,10 @@ func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool,
 	if listed, ok := view.(*store.State); ok && response.More && store.InKeyOrder(r) {
 		s.history.KeepForNextPage(listed, r.Revision <= 0)
 	}
+	// A read of the first key alone is seldom followed by another page.
+	if r.Limit > 1 && store.InKeyOrder(r) && (response.More || r.Revision > 0) {
+		s.history.NotePage(view.Revision(), response.More)
+	}
 	response.Header = s.header(revision)
 	return response, nil
 }

@@ -71,7 +71,6 @@ func TestAListThatNeedsNoBucketDoesNotWaitBehindThoseThatDo(t *testing.T) {
 func TestTheSecondPageOfAListNeedsNoBucket(t *testing.T) { readSecondPageAfter(t, 200, 16<<20) }
 
 func TestTheSecondPageOfAListNeedsNoBucketHoweverManyOthersBegin(t *testing.T) {
-	known.Bug(t, "edges-2", "the bucket is down")
 	readSecondPageAfter(t, 700, 1<<30)
 }
 

@@ -32,12 +32,13 @@ const (
 	Leader   Role = "leader"
 	Voter    Role = "voter"
 	Learner  Role = "learner" // caught up, and not needed as a voter
+	Light    Role = "light"   // the same, and it keeps no log and few values
 	Joining  Role = "joining" // starting, catching up, leaving, or without a leader
 	ReadOnly Role = "read-only"
 )
 
 // Roles lists them all.
-var Roles = []Role{Leader, Voter, Learner, Joining, ReadOnly}
+var Roles = []Role{Leader, Voter, Learner, Light, Joining, ReadOnly}
 
 // A Report is what a node says of itself.
 type Report struct {

@@ -105,6 +105,9 @@ func (k *Keeper) Step(now time.Time, n Node) (more bool) {
 	return k.draft != nil
 }
 
+// Delete removes the checkpoint of a node that has restored, and keeps none. It must not run beside Step.
+func (k *Keeper) Delete(n Node) { k.makeRoom(n, true) }
+
 // makeRoom deletes the checkpoint if the disk is short, unless the node may yet restore from it.
 func (k *Keeper) makeRoom(n Node, short bool) {
 	if short && n.State() != nil && len(k.known()) > 0 {

@@ -155,7 +155,7 @@ func (h *History) settleDoubts(ctx context.Context, missing []*entry.KeyValue, e
 	unread := h.unread(missing)
 	if err == errCacheFull && len(unread) > 0 {
 		wanted := slices.Clone(unread)
-		if failure := h.readValuesFrom(ctx, nil, wanted, func(i int, _ []byte) {
+		if failure := h.readFromBucket(ctx, nil, wanted, func(i int, _ []byte) {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.read[wanted[i]], unread[i] = time.Since(a.began), nil

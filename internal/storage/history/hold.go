@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -34,9 +35,9 @@ func (hold *Hold) keep(view store.View) {
 	defer h.mu.Unlock()
 	hold.view = view
 	if v, ok := view.(pastView); ok {
-		hold.tenure = newTenure(v.base, v.published)
+		hold.tenure = h.newTenure(v.base, v.published)
 	} else {
-		hold.tenure = newTenure(view.(*store.State), h.published)
+		hold.tenure = h.newTenure(view.(*store.State), h.published)
 		hold.view = hold.base
 	}
 	h.holds[hold] = struct{}{}
@@ -47,7 +48,9 @@ func (hold *Hold) View(ctx context.Context) (store.View, error) {
 	h := hold.history
 	h.mu.Lock()
 	view := hold.view
-	hold.use()
+	if hold.use(); view != nil && time.Since(hold.began) >= streamToldAfter {
+		h.tellOfList(&hold.tenure, hold.revision)
+	}
 	h.mu.Unlock()
 	if view != nil {
 		return view, nil
@@ -63,6 +66,7 @@ func (hold *Hold) View(ctx context.Context) (store.View, error) {
 func (hold *Hold) Release() {
 	hold.history.mu.Lock()
 	defer hold.history.mu.Unlock()
+	hold.history.tellOfEnd(&hold.tenure, hold.revision)
 	hold.letGo()
 }
 

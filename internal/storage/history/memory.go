@@ -44,7 +44,7 @@ func (h *History) dropBatch() {
 // forgetThrough drops the records up to a revision that the bucket has, as far as they are beyond
 // Options.OldBytes. The states before them go too, since one may keep alive all that was deleted since. The caller holds mu.
 func (h *History) forgetThrough(revision int64) {
-	h.recent.trim(h.options.OldBytes, min(revision, h.head.Tip.Revision), h.lingering.add)
+	h.recent.trim(h.options.OldBytes, min(revision, h.head.Tip.Revision), h.leaveRecent)
 	h.trimRecent()
 	for n := &h.newest; n.states.Len() > 1 && n.oldest().Revision() < min(revision, h.recent.from-1); {
 		n.dropOldest()

@@ -101,7 +101,7 @@ func (h *History) keep(revision int64, base *store.State, published int64) *past
 	defer h.mu.Unlock()
 	p := h.kept.use(revision)
 	if p == nil {
-		p = &past{revision: revision, tenure: newTenure(base, published)}
+		p = &past{revision: revision, tenure: h.newTenure(base, published)}
 		h.kept.add(p)
 	}
 	return p

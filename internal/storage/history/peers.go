@@ -3,46 +3,41 @@ package history
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/history/peers"
 )
 
-// When the bucket has lost a value, the other nodes' caches have the last copies. They are asked only then, or after AvoidBucket.
+// localBatchBytes is how much is read from the cache at a time for other nodes' sake.
+const localBatchBytes = 2 << 20
 
-// Peers are the cluster's other nodes.
-type Peers interface {
-	// Names returns those that are worth asking, best first.
-	Names() []string
-	// Values returns what that node's LocalValues does. It need not check them.
-	Values(ctx context.Context, name string, kvs []*entry.KeyValue) ([][]byte, error)
-}
+// SetPeers must be called before Run, if at all. They answer by WithLocalValues.
+func (h *History) SetPeers(nodes peers.Nodes) { h.peers = peers.New(nodes, h.options.Logger) }
 
-const (
-	// peerBatchBytes is how much one question asks for, with up to one value more.
-	peerBatchBytes = 2 << 20
-	// peerCallsMax bounds the questions in flight, for all callers together.
-	peerCallsMax = 4
-)
-
-// SetPeers must be called before Run, if at all.
-func (h *History) SetPeers(p Peers) { h.peers = p }
-
-// AvoidBucket is for a node that has started without the bucket. The peers are asked for values first,
+// AvoidBucket is for a node that has started without the bucket. It waits for the peers' values however long they take,
 // and the index leaves out the revisions that only the bucket has.
 func (h *History) AvoidBucket(avoid bool) { h.avoidsBucket.Store(avoid) }
 
-// LocalValues returns the value of each of kvs, or nil where this node lacks it. It asks neither the bucket nor a peer.
-func (h *History) LocalValues(ctx context.Context, kvs []*entry.KeyValue) [][]byte {
+// localBuffers holds the memory of WithLocalValues.
+var localBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// WithLocalValues lends use the stored form of each of kvs, or nil where this node lacks it. It asks neither the bucket nor a peer.
+func (h *History) WithLocalValues(ctx context.Context, kvs []*entry.KeyValue, use func(values [][]byte)) {
+	buffer := localBuffers.Get().(*[]byte)
+	defer localBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(min(store.UnloadedBytes(kvs), localBatchBytes)))
 	kvs = slices.Clone(kvs)
-	h.loadLocal(ctx, kvs, nil)
+	h.loadLocal(ctx, kvs, *buffer)
 	values := make([][]byte, len(kvs))
 	for i, kv := range kvs {
 		if !kv.NeedsLoading() {
 			values[i] = kv.Value.Stored()
 		}
 	}
-	return values
+	use(values)
 }
 
 // HasEveryValue reports whether it has read all the live values from this node's cache before ctx ended. A disk
@@ -75,7 +70,7 @@ func (h *History) HasEveryValue(ctx context.Context) bool {
 		} else {
 			batch = append(batch, kv.Unloaded())
 		}
-		if bytes += kv.Value.Len(); bytes >= peerBatchBytes {
+		if bytes += kv.Value.Len(); bytes >= localBatchBytes {
 			readBatch()
 		}
 	})
@@ -91,64 +86,11 @@ func everyPlace(kvs []*entry.KeyValue) []int {
 	return places
 }
 
-// askPeersFirst returns kvs, with nil for each whose value a peer has given. It asks only after AvoidBucket.
-func (h *History) askPeersFirst(ctx context.Context, peers Peers, kvs []*entry.KeyValue, yield func(i int, value []byte)) []*entry.KeyValue {
-	if !h.avoidsBucket.Load() {
-		return kvs
+// askPeers passes yield the values that the peers give at once, and returns kvs with nil in their places.
+func (h *History) askPeers(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) (rest []*entry.KeyValue) {
+	manner := peers.Hurried
+	if h.avoidsBucket.Load() {
+		manner = peers.Patient
 	}
-	rest := slices.Clone(kvs)
-	h.askPeers(ctx, peers, kvs, everyPlace(kvs), func(i int, value []byte) {
-		rest[i] = nil
-		yield(i, value)
-	})
-	return rest
-}
-
-// askPeers passes yield the values at those places of kvs that some peer has, checked
-// against their names. It reports whether that was all of them.
-func (h *History) askPeers(ctx context.Context, peers Peers, kvs []*entry.KeyValue, places []int, yield func(i int, value []byte)) bool {
-	if peers == nil {
-		return len(places) == 0
-	}
-	for _, name := range peers.Names() {
-		var left []int
-		for len(places) > 0 {
-			n := 0
-			for bytes := 0; n < len(places) && bytes < peerBatchBytes; n++ {
-				bytes += kvs[places[n]].Value.Len()
-			}
-			lacking, err := h.askPeer(ctx, peers, name, kvs, places[:n], yield)
-			if err != nil {
-				h.options.Logger.Debug("cannot fetch values from a peer", "peer", name, "error", err)
-				break
-			}
-			left, places = append(left, lacking...), places[n:]
-		}
-		places = append(left, places...)
-	}
-	return len(places) == 0
-}
-
-// askPeer is one question of askPeers.
-func (h *History) askPeer(ctx context.Context, peers Peers, name string, kvs []*entry.KeyValue, places []int, yield func(int, []byte)) (lacking []int, _ error) {
-	if err := h.peerCalls.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer h.peerCalls.Release(1)
-	wanted := make([]*entry.KeyValue, len(places))
-	for j, i := range places {
-		wanted[j] = kvs[i]
-	}
-	values, err := peers.Values(ctx, name, wanted)
-	if err != nil {
-		return nil, err
-	}
-	for j, i := range places {
-		if j < len(values) && kvs[i].ValueID().Matches(values[j]) {
-			yield(i, values[j])
-		} else {
-			lacking = append(lacking, i)
-		}
-	}
-	return lacking, nil
+	return h.peers.Fetch(ctx, manner, kvs, yield)
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +16,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/history/peers"
 )
 
-// A large value is looked for in three places: the recent record that wrote it, the
-// local cache, and the bucket. The first and the last have every value between them,
-// since a record stays in memory until the bucket holds it, or the spill does in its place.
-// The cache only saves time,
-// unless the bucket loses a value. The other nodes are then asked too: see peers.go.
+// A large value is looked for in four places: the recent record that wrote it, the local cache, the other nodes' caches,
+// and the bucket. The first and the last have every value between them, since a record stays in memory until the bucket
+// holds it, or the spill does in its place. The caches only save time, unless the bucket loses a value.
 
 const (
 	// diskReadsMax bounds the threads that wait for the disk, for all callers together.
@@ -119,16 +117,29 @@ func (h *History) loadMissing(ctx context.Context, kvs []*entry.KeyValue, missin
 	for j, i := range missing {
 		wanted[j] = kvs[i]
 	}
-	h.valuesFromBucket.Add(int64(len(wanted)))
+	caches := h.light.Load() && store.UnloadedBytes(wanted) <= cachedLoadBytesMax
+	rest := h.askPeers(ctx, wanted, func(j int, value []byte) {
+		if kvs[missing[j]] = wanted[j].WithValue(slices.Clone(value)); caches {
+			h.options.Values.Put(wanted[j].ValueID(), value)
+		}
+	})
+	var count, oldest int64 = 0, math.MaxInt64
+	for _, kv := range rest {
+		if kv != nil {
+			count, oldest = count+1, min(oldest, kv.ModRevision)
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	h.valuesFromBucket.Add(count)
 	// Each reader of the bucket has buffers of its own, so readers take turns.
-	bytes := min(int64(len(wanted))*valueReadBytes, h.options.loadBytesMax())
-	oldest := slices.MinFunc(wanted, func(a, b *entry.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
-	done, err := h.awaitTurn(ctx, h.loaders, bytes, oldest.ModRevision)
+	done, err := h.awaitTurn(ctx, h.loaders, min(count*valueReadBytes, h.options.loadBytesMax()), oldest)
 	if err != nil {
 		return err
 	}
 	defer done()
-	return h.readValues(ctx, wanted, func(j int, value []byte) {
+	return h.readFromBucket(ctx, h.peers, rest, func(j int, value []byte) {
 		kvs[missing[j]] = wanted[j].WithValue(slices.Clone(value))
 	})
 }
@@ -212,8 +223,14 @@ func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer [
 
 // loadLocalRest is loadLocal for the places that were not at hand.
 func (h *History) loadLocalRest(ctx context.Context, kvs []*entry.KeyValue, missing []int) []int {
-	if len(missing) > 0 && ctx.Err() == nil {
-		h.loadFromDisk(ctx, kvs, missing)
+	onDisk := missing
+	select {
+	case <-h.options.Values.Opened():
+		onDisk = slices.DeleteFunc(slices.Clone(missing), func(i int) bool { return !h.options.Values.Keep(kvs[i].ValueID()) })
+	default:
+	}
+	if len(onDisk) > 0 && ctx.Err() == nil {
+		h.loadFromDisk(ctx, kvs, onDisk)
 	}
 	return slices.DeleteFunc(missing, func(i int) bool { return !kvs[i].NeedsLoading() })
 }
@@ -277,9 +294,9 @@ func (h *History) loadFromDisk(ctx context.Context, kvs []*entry.KeyValue, place
 	}
 }
 
-// readValues is the archive's ReadValues, by the newest head. What the bucket has lost it gets from the peers.
+// readValues gets values from the peers, and the rest from the bucket.
 func (h *History) readValues(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
-	return h.readValuesFrom(ctx, h.peers, kvs, yield)
+	return h.readFromBucket(ctx, h.peers, h.askPeers(ctx, kvs, yield), yield)
 }
 
 // readStoredValues reads values from the spill, and the rest from the bucket. It may yield one twice.
@@ -297,38 +314,36 @@ func (h *History) readStoredValues(ctx context.Context, kvs []*entry.KeyValue, y
 	return h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error { return h.archive.ReadValues(ctx, m, rest, yield) })
 }
 
-// readValuesFrom is readValues with other peers, or with nil for the bucket alone.
-func (h *History) readValuesFrom(ctx context.Context, peers Peers, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
+// readFromBucket is the archive's ReadValues, by the newest head. It skips any of kvs that is nil. If the bucket
+// fails it waits for others, which may be nil: they may have been slow before, or have the last copies.
+func (h *History) readFromBucket(ctx context.Context, others *peers.Fetcher, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
 	found := make([]atomic.Bool, len(kvs))
-	deliver := func(i int, value []byte) {
+	err := h.readStoredValues(ctx, kvs, func(i int, value []byte) {
 		if !found[i].Swap(true) {
 			yield(i, value)
 		}
-	}
-	err := h.readStoredValues(ctx, h.askPeersFirst(ctx, peers, kvs, deliver), deliver)
-	if !isLoss(err) {
+	})
+	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	var missing []int
+	missing := slices.Clone(kvs)
 	for i, kv := range kvs {
 		if found[i].Load() {
-			continue
-		}
-		missing = append(missing, i)
-		if live := h.Current().Get(kv.Key); live.Equal(kv) {
-			h.noteLoss(live)
+			missing[i] = nil
+		} else if kv != nil && isLoss(err) && h.Current().Get(kv.Key).Equal(kv) {
+			h.noteLoss(h.Current().Get(kv.Key))
 		}
 	}
-	if h.askPeers(ctx, peers, kvs, missing, deliver) {
-		return nil
-	}
+	var lacks bool
 	var lost *entry.KeyValue // the first that is live
-	for _, i := range missing {
-		if !found[i].Load() && h.Current().Get(kvs[i].Key).Equal(kvs[i]) {
-			lost = cmp.Or(lost, kvs[i])
+	for _, kv := range others.Fetch(ctx, peers.Patient, missing, yield) {
+		if lacks = lacks || kv != nil; kv != nil && lost == nil && h.Current().Get(kv.Key).Equal(kv) {
+			lost = kv
 		}
 	}
 	switch {
+	case !lacks:
+		return nil
 	case !errors.Is(err, archive.ErrNotRetained):
 		return err
 	case lost != nil:

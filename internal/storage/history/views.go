@@ -17,15 +17,13 @@ const (
 	// each until it has been idle for keptViewIdle. A list whose pages go to the nodes in turn leaves each idle for long.
 	keptViewsMax = 16
 	keptViewIdle = 30 * time.Second
-	// The view of a first page takes no work, and every read with a limit leaves one. More of those are kept while they cost
-	// little, up to as many as are quick to look through.
-	begunViewsMax = 512
+	// The view of a list of the present takes no work, and every read with a limit leaves one. At least listedViewsMin of those are
+	// kept, and more while they cost little, up to as many as are quick to look through.
+	listedViewsMin, listedViewsMax = 2 * keptViewsMax, 2048
 	// A write copies its path through the trees, which is up to about pathFactor times what it counts as having displaced.
 	pathFactor = 8
 	// When room is short, views that have been idle for about so much longer than others go first.
 	idleStep = 2 * time.Second
-	// A view puts off the sweeps of the cache for shortViewLife, by when most have gone. After that each sweep walks it.
-	shortViewLife = keptViewIdle + 15*time.Second
 )
 
 // A tenure is a reader's use of an old state.
@@ -38,14 +36,31 @@ type tenure struct {
 	used  time.Time
 	paged bool // it has been read more than once
 	first bool // it has given a first page, and nothing since
+	listState
 }
 
-func newTenure(base *store.State, published int64) tenure {
+// newTenure needs History's lock.
+func (h *History) newTenure(base *store.State, published int64) tenure {
 	now := time.Now()
+	h.replaced.newestBase = max(h.replaced.newestBase, base.Revision())
 	return tenure{base: base.OnlyKeys(), published: published, began: now, used: now}
 }
 
-func (t *tenure) use() { t.used, t.paged, t.first = time.Now(), true, false }
+func (t *tenure) use() { t.used, t.paged, t.first, t.elsewhere = time.Now(), true, false, false }
+
+// abandoned reports whether no reader is expected any more.
+func (t *tenure) abandoned(now time.Time) bool {
+	return now.Sub(t.used) > keptViewIdle && now.After(t.awaitedUntil)
+}
+
+// expectedEnd expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
+func (t *tenure) expectedEnd() time.Time {
+	end := t.used.Add(min(t.used.Sub(t.began), keptViewIdle))
+	if !t.awaitedUntil.IsZero() {
+		end = end.Add(keptViewIdle)
+	}
+	return end
+}
 
 // keptAlive estimates the memory that t costs, by History's published. However much is written, that is no more than its own keys.
 func (t *tenure) keptAlive(published int64) int64 {
@@ -66,16 +81,18 @@ func (k keptViews) use(revision int64) *past {
 
 func (k *keptViews) add(p *past) {
 	if len(*k) == keptViewsMax {
-		k.dropIdlest()
+		k.dropIdlest(1)
 	}
 	*k = append(*k, p)
 }
 
-// dropIdlest expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
-func (k *keptViews) dropIdlest() {
-	end := func(p *past) time.Time { return p.used.Add(min(p.used.Sub(p.began), keptViewIdle)) }
-	idlest := slices.MinFunc(*k, func(a, b *past) int { return end(a).Compare(end(b)) })
-	*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+func (k *keptViews) dropIdlest(count int) {
+	byEnd := slices.SortedStableFunc(slices.Values(*k), func(a, b *past) int { return a.expectedEnd().Compare(b.expectedEnd()) })
+	idlest := make(map[*past]bool, count)
+	for _, p := range byEnd[:count] {
+		idlest[p] = true
+	}
+	*k = slices.DeleteFunc(*k, func(p *past) bool { return idlest[p] })
 }
 
 // unsharedBytes estimates what the views, which are in the order of their states, keep alive beside what the first does.
@@ -86,41 +103,18 @@ func (k keptViews) unsharedBytes() (bytes int64) {
 	return bytes
 }
 
-// KeepForNextPage keeps a state for the list that has just had a page of it, and has more to come.
-func (h *History) KeepForNextPage(state *store.State, first bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	revision := state.Revision()
-	if revision+1 < h.recent.from || state.UndoneBytes() > 0 || !first && h.useView(revision) != nil {
-		return
-	}
-	if p := h.begun.use(revision); p != nil {
-		p.paged, p.first = false, true
-	} else if h.kept.use(revision) == nil {
-		p = &past{revision: revision, tenure: newTenure(state, h.published)}
-		p.first = true
-		h.begun = append(h.begun, p)
-		for len(h.begun) > begunViewsMax || len(h.begun) > keptViewsMax && h.begun.unsharedBytes() > h.roomForViews()/4 {
-			h.begun.dropIdlest()
-		}
-	}
-}
-
 // useView returns the kept past at revision, or nil. The caller holds mu.
 func (h *History) useView(revision int64) *past {
-	p := h.kept.use(revision)
-	if p == nil {
-		if p = h.begun.use(revision); p != nil {
-			h.begun = slices.DeleteFunc(h.begun, func(other *past) bool { return other == p })
-			h.kept.add(p)
-		}
+	if p := h.listed.find(revision); p != nil {
+		p.use()
+		return p
 	}
-	return p
+	return h.kept.use(revision)
 }
 
 // tenures returns those of the kept views and of the holds. The caller holds mu.
 func (h *History) tenures() (all []*tenure) {
-	for _, p := range slices.Concat(h.kept, h.begun) {
+	for _, p := range slices.Concat(h.kept, h.listed.keptViews) {
 		all = append(all, &p.tenure)
 	}
 	for hold := range h.holds {
@@ -129,13 +123,17 @@ func (h *History) tenures() (all []*tenure) {
 	return all
 }
 
-// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose. First pages come last.
+// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose. Other nodes' lists come next, and first pages last.
 func rank(all []*tenure, now time.Time) []*tenure {
 	slices.SortFunc(all, func(a, b *tenure) int {
 		switch {
 		case a.first && !b.first:
 			return 1
 		case b.first && !a.first:
+			return -1
+		case a.elsewhere && !b.elsewhere:
+			return 1
+		case b.elsewhere && !a.elsewhere:
 			return -1
 		}
 		return cmp.Or(cmp.Compare(now.Sub(a.used)/idleStep, now.Sub(b.used)/idleStep), a.began.Compare(b.began))
@@ -151,7 +149,7 @@ func (h *History) unaffordable(now time.Time) map[*tenure]bool {
 	ended, charged := map[*tenure]bool{}, map[int64]bool{}
 	for _, t := range rank(costly, now) {
 		switch bytes := t.keptAlive(h.published); {
-		case !t.paged && !t.first || now.Sub(t.used) > keptViewIdle || !charged[t.base.Revision()] && bytes > room:
+		case !t.paged && !t.first || t.abandoned(now) || !charged[t.base.Revision()] && bytes > room:
 			ended[t] = true
 		case !charged[t.base.Revision()]:
 			charged[t.base.Revision()], room = true, room-bytes
@@ -168,8 +166,14 @@ func (h *History) expireViews(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	ended := h.unaffordable(now)
-	over := func(p *past) bool { return ended[&p.tenure] || now.Sub(p.used) > keptViewIdle }
-	h.kept, h.begun = slices.DeleteFunc(h.kept, over), slices.DeleteFunc(h.begun, over)
+	over := func(p *past) bool {
+		if p.revision < h.Current().Compacted() {
+			p.awaitedUntil = time.Time{}
+		}
+		return ended[&p.tenure] || p.abandoned(now)
+	}
+	h.kept, h.listed.keptViews = slices.DeleteFunc(h.kept, over), slices.DeleteFunc(h.listed.keptViews, over)
+	h.listed.fit(h.roomForViews() / 4)
 	for hold := range h.holds {
 		// Each past has its difference, so holds may not keep alive those that others have displaced.
 		v, isPast := hold.view.(pastView)
@@ -177,24 +181,10 @@ func (h *History) expireViews(now time.Time) {
 			hold.letGo()
 		}
 	}
-}
-
-// hasYoungViewBefore reports whether a sweep should wait for a view that is older than a reading of h.published.
-func (h *History) hasYoungViewBefore(published int64) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.ContainsFunc(h.tenures(), func(t *tenure) bool { return t.published < published && time.Since(t.began) < shortViewLife })
-}
-
-// basesBefore returns the states under such views, young or old, but no more than a sweep has time to walk.
-func (h *History) basesBefore(published int64) (bases []*store.State) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, t := range rank(h.tenures(), time.Now()) {
-		same := func(base *store.State) bool { return base.Revision() == t.base.Revision() }
-		if t.published < published && len(bases) < keptViewsMax && !slices.ContainsFunc(bases, same) {
-			bases = append(bases, t.base)
-		}
+	if !h.hasViews() {
+		h.replaced.values = nil
 	}
-	return bases
 }
+
+// hasViews needs mu.
+func (h *History) hasViews() bool { return len(h.kept)+len(h.listed.keptViews)+len(h.holds) > 0 }

@@ -3,17 +3,34 @@
 {{ contains "cairn" .Release.Name | ternary .Release.Name (print .Release.Name "-cairn") | trunc 52 | trimSuffix "-" }}
 {{- end }}
 
+{{/* This renders the template that it is given for the full nodes, and again, with .Light set, for any light ones. */}}
+{{- define "cairn.eachSet" -}}
+{{- $root := index . 1 }}
+{{- include (index . 0) $root }}
+{{- if $root.Values.light.nodes }}
+{{- if lt (int $root.Values.nodes) (int $root.Values.voters) }}
+{{- fail "light nodes do not vote: set nodes to at least voters" }}
+{{- end }}
+---
+{{ include (index . 0) (dict "Light" true "Values" $root.Values "Release" $root.Release "Chart" $root.Chart) }}
+{{- end }}
+{{- end }}
+
+{{- define "cairn.setName" -}}
+{{ if .Light }}{{ include "cairn.name" . | trunc 46 | trimSuffix "-" }}-light{{ else }}{{ include "cairn.name" . }}{{ end }}
+{{- end }}
+
 {{- define "cairn.host" -}}
-{{ include "cairn.name" . }}.{{ .Release.Namespace }}.svc
+{{ include "cairn.setName" . }}.{{ .Release.Namespace }}.svc
 {{- end }}
 
 {{- define "cairn.selector" -}}
-app.kubernetes.io/name: cairn
+app.kubernetes.io/name: cairn{{ if .Light }}-light{{ end }}
 app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 
 {{- define "cairn.metadata" -}}
-name: {{ include "cairn.name" . }}
+name: {{ include "cairn.setName" . }}
 namespace: {{ .Release.Namespace | quote }}
 labels:
   {{- include "cairn.selector" . | nindent 2 }}

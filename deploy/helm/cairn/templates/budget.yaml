@@ -1,3 +1,4 @@
+{{- define "cairn.budget" -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -9,3 +10,5 @@ spec:
   selector:
     matchLabels:
       {{- include "cairn.selector" . | nindent 6 }}
+{{- end }}
+{{- include "cairn.eachSet" (list "cairn.budget" .) }}

@@ -10,7 +10,9 @@ metadata:
 spec:
   selector:
     matchLabels:
-      {{- include "cairn.selector" . | nindent 6 }}
+      app.kubernetes.io/instance: {{ .Release.Name | quote }}
+    matchExpressions:
+      - {key: app.kubernetes.io/name, operator: In, values: [cairn, cairn-light]}
   podMetricsEndpoints:
     - port: http
       # The alerts take each job whose name begins so for one cluster.

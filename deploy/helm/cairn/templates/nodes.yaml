@@ -1,6 +1,7 @@
+{{- define "cairn.statefulSet" -}}
 {{- /* With the policy Parallel, a rollout stops the last pod whatever state the others are in. */}}
 {{- if and (ne .Values.updateStrategy "OnDelete") (ne (int .Values.upgradeWhileNotReady) .Release.Revision) }}
-{{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace (include "cairn.name" .)) }}
+{{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace (include "cairn.setName" .)) }}
 {{- $ready := int (dig "readyReplicas" 0 $status) }}
 {{- $all := int (dig "replicas" 0 $status) }}
 {{- if lt $ready $all }}
@@ -12,8 +13,8 @@ kind: StatefulSet
 metadata:
   {{- include "cairn.metadata" . | nindent 2 }}
 spec:
-  replicas: {{ .Values.nodes }}
-  serviceName: {{ include "cairn.name" . }}
+  replicas: {{ if .Light }}{{ .Values.light.nodes }}{{ else }}{{ .Values.nodes }}{{ end }}
+  serviceName: {{ include "cairn.setName" . }}
   # After a crash of all nodes, none is ready until the others are running too.
   podManagementPolicy: Parallel
   {{- if eq .Values.updateStrategy "OnDelete" }}
@@ -75,6 +76,9 @@ spec:
             - --name=$(POD_NAME)
             - --zone=$(POD_ZONE)
             - --replicas={{ .Values.voters }}
+            {{- if .Light }}
+            - --light
+            {{- end }}
             - --memory-bytes=$(MEMORY_LIMIT)
             - --data-dir=/var/lib/cairn
             - --client-listen=:2379
@@ -142,4 +146,6 @@ spec:
         storageClassName: {{ quote . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.storage.size }}}
+          requests: {storage: {{ if .Light }}{{ .Values.light.storage }}{{ else }}{{ .Values.storage.size }}{{ end }}}
+{{- end }}
+{{- include "cairn.eachSet" (list "cairn.statefulSet" .) }}

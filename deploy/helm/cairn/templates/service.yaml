@@ -1,3 +1,4 @@
+{{- define "cairn.service" -}}
 apiVersion: v1
 kind: Service
 metadata:
@@ -12,3 +13,5 @@ spec:
     {{- include "cairn.selector" . | nindent 4 }}
   ports:
     - {name: client, port: 2379}
+{{- end }}
+{{- include "cairn.eachSet" (list "cairn.service" .) }}

@@ -26,6 +26,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history"
+	"github.com/cairn-kv/cairn/internal/storage/history/peers"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
 )
@@ -41,7 +42,9 @@ type Options struct {
 	// Values configures the cache of large values. By default it holds none.
 	Values values.Options
 	Audit  bool
-	Peers  history.Peers
+	Peers  peers.Nodes
+	// LightBytes is the History's.
+	LightBytes int64
 	// WholeChunks have the previous values that the cache lacks too.
 	WholeChunks bool
 	// Forgetful nodes keep nothing for States, Records and Expire, as a benchmark needs.
@@ -92,6 +95,7 @@ func (n *Node) Restart() {
 	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
+		LightBytes: n.options.LightBytes,
 	})
 	n.History.SetPeers(n.options.Peers)
 	n.Flush()

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+)
+
+// valueSources is the member as it asks the full nodes for values. It implements peers.Nodes.
+type valueSources member
+
+// A source is a full node that this one hears. A lower rank is asked first.
+type source struct {
+	name string
+	rank int
+}
+
+// rankSources runs in a step. Bytes between zones are billed, and the leader has the most to do.
+func (m *member) rankSources(members []etcdapi.Member, leader string) (sources []source) {
+	for _, other := range members {
+		if full, known := m.roster.full[m.roster.others[other.Name].Member]; other.Name == m.Name || other.Silent || known && !full {
+			continue
+		}
+		s := source{name: other.Name}
+		if m.billed(other.Name) {
+			s.rank += 2
+		}
+		if other.Name == leader {
+			s.rank++
+		}
+		sources = append(sources, s)
+	}
+	return sources
+}
+
+// Names gives those of one rank in a random order, which spreads the questions.
+func (v *valueSources) Names() (names []string) {
+	sources := slices.Clone(v.view.Load().sources)
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(a.rank, b.rank) })
+	for _, s := range sources {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func (v *valueSources) Values(ctx context.Context, name string, kvs []*entry.KeyValue) ([][]byte, error) {
+	question := []byte{askValues}
+	for _, kv := range kvs {
+		question = entry.AppendVersion(question, kv)
+	}
+	answer, err := v.transport.Call(ctx, name, question)
+	if err != nil {
+		return nil, err
+	}
+	r, values := codec.NewReader(answer), make([][]byte, len(kvs))
+	for i := range values {
+		values[i] = r.Bytes()
+	}
+	return values, r.Finish()
+}
+
+func (c *calls) answerValues(ctx context.Context, question *codec.Reader) (answer []byte) {
+	var kvs []*entry.KeyValue
+	for question.Len() > 0 {
+		kv := entry.ReadVersion(question, nil, new(entry.KeyValue))
+		if kv == nil || question.Err() != nil {
+			return nil
+		}
+		kvs = append(kvs, kv)
+	}
+	c.history.WithLocalValues(ctx, kvs, func(values [][]byte) {
+		bytes := 0
+		for _, value := range values {
+			bytes += len(value) + 4
+		}
+		answer = make([]byte, 0, bytes)
+		for _, value := range values {
+			answer = codec.AppendBytes(answer, value)
+		}
+	})
+	return answer
+}

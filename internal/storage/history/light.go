@@ -1,0 +1,69 @@
+package history
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/values"
+)
+
+// A light node caches only what it expects to need: the values that a watcher will want as previous ones, and those that small reads
+// have fetched. The oldest go when the cache is full, live or not, so it is never walked or refilled. Full nodes have the rest.
+
+const (
+	// generations is into how many parts the cache is cut by age.
+	generations = 8
+	// A larger load is a page of a list, which would only push out what is needed.
+	cachedLoadBytesMax = 128 << 10
+)
+
+// watchedValues wait to be copied to the cache.
+type watchedValues struct {
+	mu  sync.Mutex
+	kvs []values.Change // that replace nothing, so that the cache keeps them all in the order of their age
+}
+
+func (w *watchedValues) take() (kvs []values.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	kvs, w.kvs = w.kvs, nil
+	return kvs
+}
+
+// NoteWatched is for a change of a recent record that has a watcher who wants previous values, and so will want this one.
+func (h *History) NoteWatched(kv *entry.KeyValue) {
+	if h.light.Load() && kv.Value.Large() {
+		h.watched.mu.Lock()
+		defer h.watched.mu.Unlock()
+		h.watched.kvs = append(h.watched.kvs, values.Change{New: kv})
+	}
+}
+
+// KeepEveryValue makes a light node's History a full one's, which then fetches all that it lacks.
+func (h *History) KeepEveryValue() {
+	h.light.Store(false)
+	h.watched.take()
+}
+
+// tendLightly keeps the cache within Options.LightBytes for as long as the node is light, or until ctx ends.
+func (h *History) tendLightly(ctx context.Context) {
+	cache, generationBytes := h.options.Values, h.options.LightBytes/generations
+	size := func() int64 { stats := cache.Stats(); return stats.DiskBytes + stats.MemoryBytes }
+	var markings []*values.Marking // a sweep by the first forgets what was put before it
+	var sizeAtMarking int64
+	for h.light.Load() && wait.Sleep(ctx, upkeepInterval) == nil {
+		if h.Current() == nil || !h.light.Load() { // one that was a voter turns full as it starts, and needs its cache
+			continue
+		}
+		before := size()
+		if len(markings) == 0 || before-sizeAtMarking >= generationBytes {
+			markings, sizeAtMarking = append(markings, cache.Mark()), before
+		}
+		if h.audit.refused.Swap(false) || before > h.options.LightBytes-generationBytes {
+			markings[0].Sweep(ctx)
+			markings, sizeAtMarking = markings[1:], sizeAtMarking-max(before-size(), 0)
+		}
+	}
+}

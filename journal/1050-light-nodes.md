@@ -1,0 +1,37 @@
+# Light nodes
+
+Decision: `--light` makes a process that writes no log, calls nothing synced and never bids. It gets whole entries, caches a bounded number of values, and turns full in place if a seat stays empty. 2027-01-10.
+
+## The problem
+
+At ten times the fleet every node needed 33 GB of disk and wrote 180 MB/s to it, though twelve of fifteen only served watchers. An outside prototype showed that such a node could do with a tenth,
+but only a sleep kept it from taking the lease.
+
+## The role
+
+[900](900-the-formats-of-this-round.md) planned a flag in the hello, entries as summaries, and a new incarnation for a node that becomes full. Less was needed.
+
+The protocol already had a node that acknowledges nothing: one whose disk hangs. No leader makes it a voter, and every rule is safe beside it. A light process is that node on purpose, plus one condition in `eligible`.
+So the simulation's whole history of hung disks applies, and the way back, a disk that works again, is the way to turn full.
+
+| option | why not |
+|---|---|
+| Turn full under a new incarnation | It drops the node's 80,000 watchers and restores 6,000,000 keys, just when the cluster is a node short. It would add no safety, since the light process has acknowledged nothing. |
+| Turn light again when the lost voter returns | It needs a rule for acknowledgements in flight. The node had the disk, and as a spare it saves the next recruitment. A restart makes it light. |
+| Recruit at once | Every restart of a voter would copy all the values to another node. Two leases is longer than a restart takes. |
+| No recruitment, and a full spare | The target has nine machines, and would then have five for clients, or ten. A spare still works, and goes first. |
+| Refuse seals | A light process under a voter's name may have that voter's log. It answers as any later process does, and turns full. |
+| No spill in an outage | History's rule that memory and the bucket always meet would need an exception in every reader. A light node with no room falls behind, as a learner does. |
+| Leave light nodes out of `cairn recover` | Their memory and their spill may have more than any voter that is left. |
+
+The model found nothing, but shows why a node that the head names must start full: after three recruitments and a power cut, all the voters' nodes have `--light`.
+
+A seed found that a recruit first appended all of its memory to its log, 930 entries in small windows, and so did not vote for 15 s. It now replaces the log from the flushed tip.
+
+## Which values it keeps
+
+| option | |
+|---|---|
+| Those of the ranges that have a `prev_kv` watcher, as in the prototype | Kubernetes' API server watches every prefix with `prev_kv`, so that is all 40 GB. It also needs a walk of the keys for each sweep, and a refill for each new range. |
+| None | Simplest, but every event with `prev_kv` of a key that is not hot waits for a voter, even in a store that would fit. |
+| **The new value of each change that had such a watcher, and what small reads fetch, oldest out first** | Bounded whatever is watched. It walks nothing and rewrites almost nothing: a marking that keeps no value is a generation. A watcher's first event for each key costs a round trip. |

@@ -1,0 +1,21 @@
+# Peers before the bucket
+
+Decision: a value that a node lacks is asked of the full nodes first, on connections that are kept, and of the bucket last. 2027-01-10.
+
+## The problem
+
+A value from the bucket takes three rounds of requests and a block of 1 MB. With room for half of the values, the median to the last watcher was 16 s. Peers were asked only for what the bucket had lost, four at a time, with a handshake for each question.
+
+## The design
+
+| part | why |
+|---|---|
+| Connections are kept for 30 s | A handshake costs more than a question. The limit bounds how long a withdrawn key or certificate goes on working. |
+| Turns at the answering node are per peer | With one pool, a paused caller's unread answers would hold up every other node for a minute. |
+| Small loads share questions, four in flight | A key with a thousand watchers makes a thousand loads of one value. A timer would add to each; this gathers only under load. |
+| Bulk loads have eight turns of their own | A fill must not delay an event. |
+| A peer is late after four times the usual, and at least 10 ms | A fixed limit would send every answer three times over a slow link. A late peer goes last for 5 s, so it costs its 10 ms once. |
+| Bulk work goes in the order of revisions, and is left to the bucket below 32 MB/s | In the order of keys it is a random read for each value, which a disk of 3,000 operations a second turns into 6 MB/s, beside the voter's syncs. This was reasoned, and not measured on such a disk. |
+| If the bucket fails, the peers are asked again without a limit | They may have been slow, or have the last copy. |
+
+It costs one thing: an empty node's fill no longer reads the bucket's values, so it no longer finds damage there by the way. The leader's audit still does.
