@@ -144,7 +144,10 @@ func TestLightNodesAreASetOfTheirOwn(t *testing.T) {
 	require.NotContains(t, full.Spec.Template.Spec.Containers[0].Args, "--light")
 	require.Equal(t, full.Spec.Template.Spec.Volumes, pod.Spec.Volumes)
 	require.Equal(t, full.Spec.Template.Spec.ServiceAccountName, pod.Spec.ServiceAccountName)
-	require.Contains(t, fmt.Sprint(objects), "*.prod-cairn-light.space.svc")
+	require.True(t, slices.ContainsFunc(objects, func(o runtime.Object) bool {
+		custom, ok := o.(*unstructured.Unstructured)
+		return ok && custom.GetKind() == "Certificate" && strings.Contains(fmt.Sprint(custom.Object), "*.prod-cairn-light.space.svc")
+	}), "the certificate")
 }
 
 func TestOnlyTheFirstInstallMakesACluster(t *testing.T) {

@@ -33,6 +33,7 @@ func startPair(t *testing.T, other historytest.Options) *pair {
 	other.Peers, other.RecentBytes, other.KeysBytes, other.Forgetful = p, smallRecentBytes, 64<<20, true
 	p.full = historytest.Start(t, historytest.Options{RecentBytes: smallRecentBytes, KeysBytes: 64 << 20, Forgetful: true, Values: values.Options{MemoryBytes: 64 << 20}})
 	p.other = historytest.Start(t, other)
+	time.Sleep(200 * time.Millisecond) // or the index would need the bucket, and records would linger for it
 	p.other.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
 	return p
 }
@@ -97,7 +98,6 @@ func TestALightNodeKeepsWhatIsWatchedOrReadUntilItTurnsFull(t *testing.T) {
 		p := startPair(t, historytest.Options{LightBytes: 32 << 20, Audit: true, Values: values.Options{MemoryBytes: 64 << 20}})
 		h := p.other.History
 		p.write(200, 10<<10, func(key int) bool { return key < 20 })
-		time.Sleep(10 * time.Second) // no record lingers any more
 		if stats := h.ValueStats(); stats.Values != 20 || !stats.Warm || stats.Lacking {
 			t.Errorf("with 20 keys watched: %+v", stats)
 		}
@@ -107,7 +107,7 @@ func TestALightNodeKeepsWhatIsWatchedOrReadUntilItTurnsFull(t *testing.T) {
 			fetched     int64
 		}{{"watched", 0, 19, 0}, {"a read", 20, 20, 1}, {"the same read", 20, 20, 0}, {"a page", 30, 129, 100}, {"the same page", 30, 129, 100}} {
 			if fetched := p.load(t, h.Current(), c.first, c.last); fetched != c.fetched {
-				t.Errorf("%s: %d values were fetched, not %d", c.what, fetched, c.fetched)
+				t.Errorf("%s: %d values were fetched, not %d: %+v", c.what, fetched, c.fetched, h.ValueStats())
 			}
 		}
 		if h.KeepEveryValue(); !h.ValueStats().Lacking {
