@@ -37,7 +37,7 @@ const readyTimeout = 10 * time.Minute
 type Config struct {
 	Dir        string // the parent of each system's own directory
 	Nodes      int
-	LightNodes int // of those
+	LightNodes int            // of those
 	Cairn      cluster.Config // all but Dir and Nodes
 	EtcdBinary string         // if empty, the one that test/etcd pins is built
 	// BucketDir, unless it is empty, is the parent of the emulator's directory.
