@@ -44,28 +44,33 @@ func (id ValueID) Value(stored []byte) Value {
 }
 
 // AppendPacked appends the stored form of a value, packed with zstd if that is worth it.
-func AppendPacked(b, plain []byte) []byte { return NameOf(plain).AppendPacked(b, plain) }
-
-// AppendPacked is the function AppendPacked, for the value that id names.
-func (id ValueID) AppendPacked(b, plain []byte) []byte {
-	return appendStored(b, plain, id.Sum, codecZstd, squeeze.AppendZstd)
+func AppendPacked(b, plain []byte) []byte {
+	if b, packed := NameOf(plain).TryPacking(b, plain); packed {
+		return b
+	}
+	return append(b, plain...)
 }
 
-// AppendPackedLightly is AppendPacked with s2. It takes a quarter of the
+// TryPacking appends the value that id names packed with zstd, if that is worth it, and otherwise nothing.
+func (id ValueID) TryPacking(b, plain []byte) (_ []byte, packed bool) {
+	return tryPacking(b, plain, id.Sum, codecZstd, squeeze.AppendZstd)
+}
+
+// TryPackingLightly is TryPacking with s2. It takes a quarter of the
 // time, and leaves what values have in common for a later compression to find.
-func (id ValueID) AppendPackedLightly(b, plain []byte) []byte {
-	return appendStored(b, plain, id.Sum, codecS2, squeeze.AppendS2)
+func (id ValueID) TryPackingLightly(b, plain []byte) (_ []byte, packed bool) {
+	return tryPacking(b, plain, id.Sum, codecS2, squeeze.AppendS2)
 }
 
-func appendStored(b, plain []byte, sum uint64, codec byte, compress func(b, plain []byte, bytesMax int) ([]byte, bool)) []byte {
-	start, packed := len(b), false
+func tryPacking(b, plain []byte, sum uint64, codec byte, compress func(b, plain []byte, bytesMax int) ([]byte, bool)) (_ []byte, packed bool) {
+	start := len(b)
 	if len(plain) >= PackedBytesMin {
 		b, packed = compress(append(b, codec), plain, len(plain)-len(plain)/savedShareMin-packedOverheadBytes)
 	}
 	if !packed {
-		return append(b[:start], plain...)
+		return b[:start], false
 	}
-	return appendCheck(b, start, sum)
+	return appendCheck(b, start, sum), true
 }
 
 func appendCheck(b []byte, start int, sum uint64) []byte {

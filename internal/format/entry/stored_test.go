@@ -28,11 +28,15 @@ func noiseOf(size int) []byte {
 }
 
 func formsOf(plain []byte) map[string][]byte {
-	return map[string][]byte{"plain": plain, "zstd": AppendPacked(nil, plain), "s2": NameOf(plain).AppendPackedLightly(nil, plain)}
+	light, packed := NameOf(plain).TryPackingLightly(nil, plain)
+	if !packed {
+		light = plain
+	}
+	return map[string][]byte{"plain": plain, "zstd": AppendPacked(nil, plain), "s2": light}
 }
 
 func TestEachFormGivesTheValueBack(t *testing.T) {
-	for _, size := range []int{SmallValueBytesMax + 1, PackedBytesMin - 1, PackedBytesMin, 7000, 64 << 10, 300_000, 5 << 20} {
+	for _, size := range []int{SmallValueBytesMax + 1, PackedBytesMin - 1, PackedBytesMin, 7000, 64 << 10, 64<<10 + 1, 300_000, 5 << 20} {
 		for kind, plain := range map[string][]byte{"text": textOf(size), "zeros": make([]byte, size), "noise": noiseOf(size)} {
 			id := NameOf(plain)
 			for form, stored := range formsOf(plain) {

@@ -4,6 +4,8 @@ package squeeze
 
 import (
 	"bytes"
+	"encoding/binary"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,18 +15,34 @@ import (
 )
 
 const (
-	zstdWindowBytes = 256 << 10
+	zstdWindowBytes  = 256 << 10
+	snappyBlockBytes = 64 << 10
+	// decoderSlackBytes of room beyond its output let the decoder copy in whole words.
+	decoderSlackBytes = 32
 	// scratchBytesMax is the largest buffer that is kept for the next value.
 	scratchBytesMax = 4 << 20
 )
 
 // AppendS2 appends plain as an s2 block, unless that would be longer than bytesMax.
 func AppendS2(b, plain []byte, bytesMax int) (_ []byte, ok bool) {
+	if looksRandom(plain) {
+		return b, false
+	}
 	b = slices.Grow(b, s2.MaxEncodedLen(len(plain)))
 	if n := len(s2.Encode(b[len(b):cap(b)], plain)); n <= bytesMax {
 		return b[:len(b)+n], true
 	}
 	return b, false
+}
+
+// looksRandom reports whether a long value repeats nothing in two samples. Trying all of it would take three copies.
+func looksRandom(plain []byte) bool {
+	const sampleBytes = 16 << 10
+	if len(plain) < 16*sampleBytes {
+		return false
+	}
+	middle := plain[len(plain)/2:]
+	return s2.EstimateBlockSize(plain[:sampleBytes]) < 0 && s2.EstimateBlockSize(middle[:2*sampleBytes]) < 0
 }
 
 // UnS2 reports whether block has filled just plain.
@@ -36,19 +54,23 @@ func UnS2(plain, block []byte) bool {
 	return err == nil
 }
 
-// An encoder uses zstd's streaming calls, since they make no channel. One that is made in a synctest bubble cannot leave it.
+// An encoder makes zstd frames in one of two ways.
+//
+// zstd's own search has a table of 256 KiB. On a busy node that has left the processor's cache by the next value, which makes
+// one of 7 KB take 150 µs in place of 45. So a value that fits one Snappy block is searched by Snappy, whose
+// table is small, and zstd only codes the result. That takes 60 µs there, for 2% more bytes.
 type encoder struct {
-	zstd  *zstd.Encoder
+	converter zstd.SnappyConverter
+	snappy    []byte
+	reader    bytes.Reader
+	// zstd is used by its streaming calls, since they make no channel. One that is made in a synctest bubble cannot leave it.
+	zstd *zstd.Encoder // nil until it is needed
+
 	frame bytes.Buffer
 	again []byte
 }
 
-var encoders = sync.Pool{New: func() any {
-	// The options are constants, so this cannot fail.
-	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
-	return &encoder{zstd: z}
-}}
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func (e *encoder) release() {
 	if cap(e.again) > scratchBytesMax || e.frame.Cap() > scratchBytesMax {
@@ -62,16 +84,45 @@ func (e *encoder) release() {
 func AppendZstd(b, plain []byte, bytesMax int) (_ []byte, ok bool) {
 	e := encoders.Get().(*encoder)
 	defer e.release()
-	e.frame.Reset()
-	e.zstd.ResetContentSize(&e.frame, int64(len(plain)))
-	if _, err := e.zstd.Write(plain); err != nil || e.zstd.Close() != nil || e.frame.Len() > bytesMax {
+	if e.frame.Reset(); len(plain) <= snappyBlockBytes {
+		ok = e.convert(plain)
+	} else {
+		ok = !looksRandom(plain) && e.encode(plain)
+	}
+	if !ok || e.frame.Len() > bytesMax {
 		return b, false
 	}
-	e.again = slices.Grow(e.again[:0], len(plain))
+	e.again = slices.Grow(e.again[:0], len(plain)+decoderSlackBytes)
 	if again, err := decoder.DecodeAll(e.frame.Bytes(), e.again); err != nil || !bytes.Equal(again, plain) {
 		return b, false
 	}
 	return append(b, e.frame.Bytes()...), true
+}
+
+// convert gives up at once on a value that repeats nothing.
+func (e *encoder) convert(plain []byte) bool {
+	// A Snappy stream of one block: its identifier, the block's kind and length, and a checksum that the converter ignores.
+	const identifier, checksumBytes = "\xff\x06\x00\x00sNaPpY", 4
+	const start = len(identifier) + 4 + checksumBytes
+	e.snappy = slices.Grow(append(e.snappy[:0], identifier...), start+s2.MaxEncodedLen(len(plain)))
+	n := len(s2.EncodeSnappy(e.snappy[start:cap(e.snappy)], plain))
+	if n >= len(plain) {
+		return false
+	}
+	e.snappy = binary.LittleEndian.AppendUint32(e.snappy, uint32(checksumBytes+n)<<8)[:start+n]
+	e.reader.Reset(e.snappy)
+	_, err := e.converter.Convert(&e.reader, &e.frame)
+	return err == io.EOF // which is how it ends
+}
+
+func (e *encoder) encode(plain []byte) bool {
+	if e.zstd == nil { // the options are constants, so this cannot fail
+		e.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+	}
+	e.zstd.ResetContentSize(&e.frame, int64(len(plain)))
+	_, err := e.zstd.Write(plain)
+	return err == nil && e.zstd.Close() == nil
 }
 
 // decoder gives up on a frame that its destination has no room for.

@@ -124,11 +124,7 @@ func (c Command) Append(b []byte) []byte {
 		return append(b, c.encoded...)
 	}
 	if c.Kind == KindTxn {
-		b, err := proto.MarshalOptions{}.MarshalAppend(b, c.Txn)
-		if err != nil {
-			panic(fmt.Sprintf("store: cannot encode a transaction: %v", err))
-		}
-		return b
+		return appendTxn(b, c.Txn)
 	}
 	if c.Kind == KindAuth {
 		return c.Auth.Append(b)
@@ -147,6 +143,21 @@ func (c Command) Append(b []byte) []byte {
 		for _, id := range r.Leases {
 			b = appendInt(b, id)
 		}
+	}
+	return b
+}
+
+func (c *Command) txnEncoding() []byte {
+	if c.encoded != nil {
+		return c.encoded
+	}
+	return appendTxn(nil, c.Txn)
+}
+
+func appendTxn(b []byte, txn *pb.TxnRequest) []byte {
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, txn)
+	if err != nil {
+		panic(fmt.Sprintf("store: cannot encode a transaction: %v", err))
 	}
 	return b
 }

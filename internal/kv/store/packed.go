@@ -1,11 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -51,61 +51,26 @@ func (c Command) Packed(scratch *[]byte) Command {
 	if c.Kind != KindTxn || c.isPacked() {
 		return c
 	}
-	p := valuePacker{values: (*scratch)[:0]}
-	txn := txnRewriter{p.value}.txn(c.Txn)
-	if *scratch = p.values; !p.shrunk {
+	shrunk := false
+	pack := func(b, plain []byte) []byte {
+		if len(plain) >= entry.PackedBytesMin {
+			id := entry.NameOf(plain)
+			header := binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(id.Size)), id.Sum)
+			if b, packed := id.TryPacking(header, plain); packed {
+				shrunk = true
+				return b
+			}
+		}
+		return append(append(b, 0), plain...)
+	}
+	plain := c.txnEncoding()
+	if *scratch = (txnRewriter{pack, pack}).appendTxn((*scratch)[:0], plain); !shrunk {
 		return c
 	}
-	encoded, err := proto.Marshal(txn)
-	packed, ok := decodeAnyTxn(encoded)
-	if err != nil || !ok {
-		return c
+	if packed, ok := decodeAnyTxn(bytes.Clone(*scratch)); ok {
+		c.Txn, c.encoded, c.plainBytes = packed.Txn, packed.encoded, len(plain)
 	}
-	c.Txn, c.encoded, c.plainBytes = packed.Txn, encoded, c.TxnBytes()
 	return c
-}
-
-// A txnRewriter copies as much of a transaction as it must to give its puts other values.
-type txnRewriter struct {
-	value func(old []byte) []byte
-}
-
-func (p txnRewriter) txn(txn *pb.TxnRequest) *pb.TxnRequest {
-	return &pb.TxnRequest{Compare: txn.GetCompare(), Success: p.ops(txn.GetSuccess()), Failure: p.ops(txn.GetFailure())}
-}
-
-func (p txnRewriter) ops(ops []*pb.RequestOp) []*pb.RequestOp {
-	own := make([]*pb.RequestOp, len(ops))
-	for i, op := range ops {
-		if r := op.GetRequestPut(); len(r.GetValue()) > 0 {
-			put := &pb.PutRequest{Key: r.Key, Value: p.value(r.Value), Lease: r.Lease, PrevKv: r.PrevKv, IgnoreValue: r.IgnoreValue, IgnoreLease: r.IgnoreLease}
-			op = &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
-		} else if inner := op.GetRequestTxn(); inner != nil {
-			op = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn(inner)}}
-		}
-		own[i] = op
-	}
-	return own
-}
-
-// A valuePacker gives the puts of a packed command their values.
-type valuePacker struct {
-	values []byte
-	shrunk bool
-}
-
-func (p *valuePacker) value(plain []byte) []byte {
-	start := len(p.values)
-	if len(plain) >= entry.PackedBytesMin {
-		id := entry.NameOf(plain)
-		header := binary.LittleEndian.AppendUint64(binary.AppendUvarint(p.values, uint64(id.Size)), id.Sum)
-		if p.values = id.AppendPacked(header, plain); len(p.values)-len(header) < len(plain) {
-			p.shrunk = true
-			return p.values[start:]
-		}
-	}
-	p.values = append(append(p.values[:start], 0), plain...)
-	return p.values[start:]
 }
 
 // readPutValue reads a put's value in a packed command. The name is zero unless the value is packed.

@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -127,4 +130,34 @@ func TestAValueIsDroppedOnlyIfItsCompareCanNeverHold(t *testing.T) {
 	if v, body := behind.Decide(Proposal{Command: swap([]byte("a"), 4, []byte(packable("v"))).WithoutStaleValues(l.State)}, l.now); v.Succeeded || body != nil {
 		t.Errorf("it gives %+v", v)
 	}
+}
+
+// Encoders may repeat a field, pad a length, or add fields that nobody knows.
+func FuzzPackingChangesNoDecision(f *testing.F) {
+	mixed := mixedPuts()
+	f.Add(mixed.txnEncoding())
+	f.Add(slices.Concat(mixed.txnEncoding(), []byte{9<<3 | 5, 1, 2, 3, 4}, mixed.txnEncoding()))
+	value := protowire.AppendBytes([]byte{putValue<<3 | 2}, []byte(packable("v")))
+	for _, put := range [][]byte{slices.Concat(value, value), append(value, putValue<<3|2, 0), append(value, putValue<<3|2, 0x81, 0, 'x'), append(value, putValue<<3, 7)} {
+		c, _ := DecodePut(append([]byte{1<<3 | 2, 1, 'k'}, put...))
+		f.Add(c.encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		plain, ok := decodeAnyTxn(encoded)
+		if !ok {
+			return
+		}
+		sent, err := DecodeCommand(plain.Packed(new([]byte)).Append(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		outcome := func(c Command) (Refusal, entry.Position) {
+			v, body := Empty().Decide(Proposal{Command: c}, entry.Stamp{})
+			return v.Refusal, entry.Next(entry.Origin, 1, entry.Stamp{}, *cmp.Or(body, new(entry.Body))).Position
+		}
+		wantRefusal, want := outcome(plain)
+		if refusal, got := outcome(sent); refusal != wantRefusal || got != want {
+			t.Errorf("it gives %v at %+v, and plain %v at %+v", refusal, got, wantRefusal, want)
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // A key never gets back a revision that it has lost. So a node can often tell that a compare-and-set will fail, and
@@ -17,13 +16,10 @@ func (c Command) WithoutStaleValues(committed *State) Command {
 		return c
 	}
 	// The puts stay, since the leader checks the caller's right to make them.
-	p := txnRewriter{value: func([]byte) []byte { return nil }}
-	encoded, err := proto.Marshal(&pb.TxnRequest{Compare: c.Txn.Compare, Success: p.ops(c.Txn.Success), Failure: c.Txn.Failure})
-	bare, ok := decodeAnyTxn(encoded)
-	if err != nil || !ok {
-		return c
+	drop, keep := func(b, _ []byte) []byte { return b }, func(b, value []byte) []byte { return append(b, value...) }
+	if bare, ok := decodeAnyTxn(txnRewriter{drop, keep}.appendTxn(nil, c.txnEncoding())); ok {
+		c.Txn, c.encoded, c.stale = bare.Txn, bare.encoded, true
 	}
-	c.Txn, c.encoded, c.stale = bare.Txn, encoded, true
 	return c
 }
 

@@ -26,6 +26,8 @@ type packer struct {
 	gauge   squeeze.Gauge
 	rate    rateGauge
 	packing atomic.Int64 // prompt writes, on goroutines of their own
+	idle    chan *trip   // is unbuffered
+	waiting atomic.Int64 // goroutines, on idle
 }
 
 const (
@@ -116,13 +118,29 @@ func (s *Server) packAndStart(t *trip) (taken bool) {
 	}
 	p.packing.Add(1)
 	t.starting.Add(1)
-	go func() {
-		defer t.starting.Done()
+	select {
+	case p.idle <- t:
+	default:
+		go s.keepPacking(t)
+	}
+	return true
+}
+
+// keepPacking stays for the next trip, unless enough others do. A new goroutine would have to grow its stack each time.
+func (s *Server) keepPacking(t *trip) {
+	for p := &s.packer; t != nil; {
 		p.pack(&t.proposal.Command)
 		p.packing.Add(-1)
 		s.startTrips([]*replica.Call{&t.call})
-	}()
-	return true
+		t.starting.Done()
+		if t = nil; p.waiting.Add(1) <= processors() {
+			select {
+			case t = <-p.idle:
+			case <-s.running.Done():
+			}
+		}
+		p.waiting.Add(-1)
+	}
 }
 
 var processors = sync.OnceValue(func() int64 { return int64(runtime.GOMAXPROCS(0)) })

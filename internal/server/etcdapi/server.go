@@ -160,7 +160,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,
 		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)
-	s.packer.history, s.packer.billed = h, o.Zone != ""
+	s.packer.history, s.packer.billed, s.packer.idle = h, o.Zone != "", make(chan *trip)
 	s.options, s.running = o, s.Running()
 	s.stalled.Store(new(make(chan struct{})))
 	s.renewer.inFlight = make(chan struct{}, batchesMax)
