@@ -1,6 +1,12 @@
+// Package inlet has two models of relaying (protocol/relay.go, inlet.go and crowd.go): of what a relayed
+// message may do to a log, and of whether a node can be left on a path that has failed.
 package inlet
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/model/search"
+)
 
 // Of three voters, the first leads epoch 1 and the second may win epoch 2. A leader sends any part of its log to
 // any other node, directly or through any third, so every choice of inlets is covered. It may do so at any time, even
@@ -82,7 +88,7 @@ func (s *logState) unsafe() bool {
 	return holders < quorum // a later takeover could miss it
 }
 
-func (r logRules) steps(s *logState, step step[logState]) {
+func (r logRules) steps(s *logState, step search.Step[logState]) {
 	step("the first leader appends", !s.refuses[0] && s.led[1].length() < logMax-1, func(s *logState) { s.extend(1) })
 	for n := range int8(voters) {
 		step("a voter seals", true, func(s *logState) { s.refuses[n] = true })
@@ -111,7 +117,7 @@ func (s *logState) extend(epoch int8) {
 	s.led[epoch], s.matched[epoch][epoch-1] = *l, l.length()
 }
 
-func (s *logState) leading(epoch int8, step step[logState]) {
+func (s *logState) leading(epoch int8, step search.Step[logState]) {
 	led, leader := s.led[epoch], epoch-1
 	for index := s.committed[epoch] + 1; index <= led.length(); index++ {
 		holders := 0
@@ -186,7 +192,7 @@ func TestRelayingLosesNothingAndShowsOnlyWhatIsConfirmed(t *testing.T) {
 		t.Skip("it takes several seconds")
 	}
 	t.Parallel()
-	trace, states := search(logState{}, logRules{}.steps, (*logState).unsafe)
+	trace, states := search.Shortest(logState{}, logRules{}.steps, (*logState).unsafe)
 	if trace != "" {
 		t.Fatal("\n" + trace)
 	}
@@ -203,7 +209,7 @@ func TestEachMistakeInRelayingIsCaught(t *testing.T) {
 		"an inlet passes a message on as its own leader's":           {usesOwnEpoch: true},
 		"a commit that overtakes the entries shows an older tail":    {showsUnmatched: true},
 	} {
-		if trace, _ := search(logState{}, r.steps, (*logState).unsafe); trace == "" {
+		if trace, _ := search.Shortest(logState{}, r.steps, (*logState).unsafe); trace == "" {
 			t.Errorf("not caught: %s", name)
 		}
 	}

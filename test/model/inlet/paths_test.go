@@ -1,6 +1,10 @@
 package inlet
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/model/search"
+)
 
 // A leader feeds a zone of three. At any moment it may append, prefer another inlet, or end a bypass, and once
 // a node may die or lose its link to another. Whenever that has stopped, the leader's own rules must bring every
@@ -40,7 +44,7 @@ func (s *pathState) current() bool {
 	return true
 }
 
-func (r pathRules) steps(s *pathState, step step[pathState]) {
+func (r pathRules) steps(s *pathState, step search.Step[pathState]) {
 	step("the leader appends", s.last < entries, func(s *pathState) { s.last++ })
 	for n := range int8(zoneSize) {
 		step("another inlet is preferred", !s.dead[n], func(s *pathState) { s.inlet = n })
@@ -54,7 +58,7 @@ func (r pathRules) steps(s *pathState, step step[pathState]) {
 }
 
 // feeding has the steps that are sure to be taken if they stay possible.
-func (r pathRules) feeding(s *pathState, step step[pathState]) {
+func (r pathRules) feeding(s *pathState, step search.Step[pathState]) {
 	for n := range int8(zoneSize) {
 		if s.dead[n] {
 			continue
@@ -93,7 +97,7 @@ func (r pathRules) reroute(s *pathState, n int8, sound bool) {
 }
 
 func (r pathRules) stranded(s *pathState) bool {
-	trace, _ := search(*s, r.feeding, (*pathState).current)
+	trace, _ := search.Shortest(*s, r.feeding, (*pathState).current)
 	return trace == ""
 }
 
@@ -102,7 +106,7 @@ func (r pathRules) explore() (trace string, states int) {
 	for n := range start.paths {
 		start.paths[n].via = direct
 	}
-	return search(start, r.steps, r.stranded)
+	return search.Shortest(start, r.steps, r.stranded)
 }
 
 func TestNoNodeIsLeftOnAPathThatHasFailed(t *testing.T) {

@@ -1,17 +1,16 @@
-// Package inlet has two models of relaying (protocol/relay.go, inlet.go and crowd.go): of what a relayed
-// message may do to a log, and of whether a node can be left on a path that has failed.
-package inlet
+// Package search visits every state of a model.
+package search
 
 import (
 	"slices"
 	"strings"
 )
 
-// A step offers a change of the state, which is made if it is possible.
-type step[S any] func(what string, possible bool, change func(*S))
+// A Step offers a change of the state, which is made if it is possible.
+type Step[S any] func(what string, possible bool, change func(*S))
 
-// search visits every state, and returns the shortest way to one that is sought, or "".
-func search[S comparable](start S, steps func(*S, step[S]), sought func(*S) bool) (trace string, states int) {
+// Shortest visits every state, and returns the shortest way to one that is sought, or "".
+func Shortest[S comparable](start S, steps func(*S, Step[S]), sought func(*S) bool) (trace string, states int) {
 	type visit struct {
 		state S
 		from  int

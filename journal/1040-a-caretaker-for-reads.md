@@ -1,0 +1,83 @@
+# A takeover that stops no reads: seal, bid, dismiss
+
+Decision: today's order stays for writes, unchanged. A leader that has been sealed out stays on as a *caretaker* for reads, and the winner
+*dismisses* it once it needs nothing more of the bucket. 2027-01-10.
+
+## The problem
+
+Voters seal, or the leader resigns, before a successor has won the bucket. If the bucket then fails, three healthy nodes answer no linearizable read
+([K1](bugs/bug-K1-a-hiccup-in-an-outage.md), [tallow-2](bugs/bug-tallow-2-refused-connections-in-an-outage.md), [tallow-3](bugs/bug-tallow-3-listings-refused.md), [F96](bugs/bug-F96-only-the-head-cannot-be-put.md)).
+A seal does two things at once. It stops the leader's commits, which must happen *before* the bid, since a bid in doubt may have landed and only the lease's holder may commit.
+And it stops the leader's reads, which need only happen before the *successor's first commit*.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Bid first, seal last | The old leader commits after the head names another. That is a weaker promise. |
+| Pause, bid, seal, where a later head of the paused epoch lifts the pause | The leader stays a leader while it is outbid, and paused voters go on acknowledging. So every use of an acknowledgement must be sorted anew: witnesses, `vouchedSinceTold`, the end of a stall, a notice's quorum. Two of those lose data if they are missed. A winner needs a new state between its bid and its seals, in which it announces itself but is no leader. And a lifted pause can meet a late bid on a head that was put back. |
+| Seal, bid, dismiss | Chosen. It is the same order, with today's seal as the pause, which is never lifted. |
+
+Lifting a pause takes a put of the head, and so does a bid. So lifting ends no stall: it only saves an epoch.
+
+**Neither design replaces the trial or the rehearsal,** as we had hoped. Those keep *writes* going in an outage. Once `r` voters have paused or sealed, a bid may have landed,
+so nobody may commit until the bucket says whether it has. Only a look at the bucket beforehand can make that rare. So this is one more mechanism, of about 300 lines, and we say so.
+In return it changes no rule by which a write is confirmed.
+
+## The rules
+
+A sealed voter sends no Ack, and a deposed leader has no permit, as before. No rule of writes, uploads, witnesses or announcements reads anything below.
+
+1. **A leader that steps down becomes the caretaker of its epoch,** if it was serving, every set of voters in force has two members or more, and no head of its own, landed or in doubt, names an entry that it has not committed.
+   It keeps its committed position, which never moves again, the head's voters and any set that a put in doubt names. It commits, appends and uploads nothing, and renews no key lease.
+2. **It answers a read** with that position once `w` of each set have said, since the read arrived and under their disk leases, that they have not been dismissed from its epoch. Only the very incarnations count. The head vouches for nothing.
+3. **It ends for good** when it is dismissed, halts or finds that it has forgotten a part of its epoch, when it has heard no quorum for a lease, and six hours after its last put was sent.
+4. **Any node** may show the log through that position, and may take the entries up to it from the caretaker, since they are committed. A winner whose chosen log lacks what it has shown does not lead.
+5. **A winner dismisses its predecessors** after its win is announced and its tail is read, and before its opening entry. It asks the same voters as for the seals, and needs answers that would close the epoch by the same rule, (a), (b), (c) or (f).
+   Until then it appends nothing, commits nothing and changes no voters. It dismisses itself last. If it gets too few answers for three seconds, it steps down.
+6. **Rule (b), the holder's word, counts only if that holder has itself got through rule 5.** Else an earlier caretaker may still be answering.
+7. **Some seals dismiss at once:** an heir's, the seal of a saved log, and that of a bidder whose `--lease` is shorter than the head's. A node that has a caretaker with a quorum saves no log, unless it is stopping.
+8. **`cairn recover` waits out the read lease** also if the head's holder is accounted for, as long as the head names no entry of its own epoch and the nodes that are given up may be a quorum.
+
+A voter refuses a dismissal from a winner whose epoch it has sealed. That bears only on service.
+
+## Why it is safe
+
+**Writes.** Rules 5 and 6 only add conditions to opening an epoch and to closing one. Rule 4 adds committed entries to a sealed log, as a fetch from the spill already does. So the old argument stands as it is,
+with both checks of the simulation: no leader commits a write that began after the head named another, and one that wakes uploads nothing.
+
+**Reads.** A caretaker's answer is stale only if somebody has shown a later entry.
+
+- It showed none itself, and no follower did, since only the leader calls an entry committed.
+- A read-only node shows what a head names. By rule 1 the caretaker's heads name nothing later. A bid keeps the tip, and a winner moves the tip only after rule 5.
+- A later leader has got through rule 5. Take the first that did. Nobody has changed the voters in between, so it asked one of the caretaker's sets, and `r + w > n`. If it went by a holder's word, that holder was the caretaker itself, by rule 6.
+  A new process that answers for a voter has waited out that voter's disk lease, as for a seal. An heir's seals are dismissals.
+- A head that is put back has the same voters, or else a record tells of a later head. The winner's announcement then fails, and it never comes to rule 5.
+- A recovery gets no seals. It counts on a saved log being final (rule 7), on a frozen quorum not waking (rule 3, where the head's lease is no shorter than the caretaker's, by rule 7), and else it waits (rule 8).
+
+**Key leases** get their whole TTL at the opening entry, which follows the dismissal, and a caretaker renews none.
+
+## The traps that a second reader had listed
+
+| trap | here |
+|---|---|
+| `cairn recover` waits only for the head's holder | Rule 8. |
+| Unsealed voters no longer show that no rival has announced | They still do. A caretaker's evidence is a message of its own, which only its reads use. |
+| A rival's head does not show that your put failed | A caretaker never takes a put for failed. It keeps both sets, and there is none if that put exposes an entry. |
+| A bid must keep the old lease | Nothing is exposed, so no read-only node's timer matters. For a recovery's wait, rule 7. |
+| Nothing after the seals may need the bucket | The dismissal comes after the announcement and the tail. |
+| A starting process must treat the head's epoch as promised | It does, as before. It is no voter, so it vouches for no caretaker. |
+| Key leases' TTLs restart at the seals | They restart later still. |
+
+## What it costs, and what is left
+
+- A takeover takes one more round trip between nodes.
+- A winner that loses its voters between its bid and the dismissal can no longer go on through the bucket alone. That cannot be had too: the other side may be a caretaker with a quorum.
+- Reads still stop if a winner is lost or sealed out between its first dismissal and its first commit, and the bucket then fails. That is the loss of a leader in an outage, and the window is two round trips and a sync.
+- A leader that is put back with its memory, and is then sealed out before it hears any follower, may not know its own last commits. A voter that has shown or holds more tells it so. If none does, it is [J14](bugs/bug-known-J14-a-leader-put-back-with-its-memory.md).
+
+## The model
+
+[`test/model/caretaker`](../test/model/caretaker/caretaker_test.go) has six searches, of 113,000 to 846,000 states: three epochs, changes of the voters, a restart, a head that is put back, those three together, and clocks with a recovery.
+It checks fresh reads, that no leader could commit once the head names another, and that a read is answered if the bucket never answers again. It catches sixteen planted mistakes, today's order among them.
+It has no logs, and an announcement is one step in it.
