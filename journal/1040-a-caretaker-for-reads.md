@@ -6,7 +6,7 @@ Decision: today's order stays for writes, unchanged. A leader that has been seal
 ## The problem
 
 Voters seal, or the leader resigns, before a successor has won the bucket. If the bucket then fails, three healthy nodes answer no linearizable read
-([K1](bugs/bug-K1-a-hiccup-in-an-outage.md), [tallow-2](bugs/bug-tallow-2-refused-connections-in-an-outage.md), [tallow-3](bugs/bug-tallow-3-listings-refused.md), [F96](bugs/bug-F96-only-the-head-cannot-be-put.md)).
+([K1](bugs/bug-K1-a-hiccup-in-an-outage.md), [tallow-2](bugs/bug-tallow-2-refused-connections-in-an-outage.md), [tallow-3](bugs/bug-tallow-3-a-pause-while-listings-are-refused.md), [F96](bugs/bug-F96-only-the-head-cannot-be-put.md)).
 A seal does two things at once. It stops the leader's commits, which must happen *before* the bid, since a bid in doubt may have landed and only the lease's holder may commit.
 And it stops the leader's reads, which need only happen before the *successor's first commit*.
 

@@ -41,4 +41,7 @@ func (p *process) checkFinal(m protocol.Message) {
 	if ack, ok := m.(*protocol.Ack); ok && ack.Epoch <= p.final {
 		p.w.fail("%v acknowledges entries of epoch %d, after it saved its log as final", p.self, ack.Epoch)
 	}
+	if v, ok := m.(*protocol.Vouch); ok && v.Epoch <= p.final {
+		p.w.fail("%v vouches for the caretaker of epoch %d, after it saved its log as final", p.self, v.Epoch)
+	}
 }

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused(t *testing.T) {
@@ -22,7 +20,6 @@ func TestReadsGoOnThoughAPutOfTheHeadLosesItsAnswerWhileGetsAreRefused(t *testin
 }
 
 func TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused(t *testing.T) {
-	known.Bug(t, "tallow-3", "not so: every node answers a read")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		for _, n := range w.nodes {
 			n.weather.refusesLists = true
@@ -38,7 +35,6 @@ func TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused(t *testing.T) {
 }
 
 func TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage(t *testing.T) {
-	known.Bug(t, "tallow-2", "not so: every node answers a read")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		leader, heal := w.holder(), bucketOutage(w, nil)
 		w.runFor(2 * second)

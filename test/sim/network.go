@@ -374,6 +374,8 @@ func describeMessage(m protocol.Message) string {
 		return fmt.Sprintf("Relay to=%s through=%v %s", m.To, m.Through, describeMessage(&m.Append))
 	case *protocol.Relayed:
 		return fmt.Sprintf("Relayed from=%s %s", m.Leader.Name, describeMessage(&m.Append))
+	case *protocol.Custody:
+		return fmt.Sprintf("Custody epoch=%d probe=%d committed=%v backed=%v entries=%d", m.Epoch, m.Probe, m.Committed, m.Backed, len(m.Entries))
 	case *protocol.Fetched:
 		return fmt.Sprintf("Fetched entries=%d", len(m.Entries))
 	case *replica.Request:

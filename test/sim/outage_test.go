@@ -249,7 +249,6 @@ func TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince(t *
 
 // The voters have tried the bucket and sealed the epoch, and the bid is the first request to fail.
 func TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStalled(t *testing.T) {
-	known.Bug(t, "K1", "not so: every node answers a read")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		leader := w.holder()
 		resume := pause(w, leader)
@@ -388,7 +387,6 @@ func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) { tellOfOnlyRecords(
 
 // A leader that can take no more writes gives way, in case the fault is its own.
 func TestReadsOutlastTheWritesWhileOnlyTheRecordsCanBePut(t *testing.T) {
-	known.Bug(t, "F96", "not so: every node answers a read")
 	p := usualPlan(3, 3)
 	p.outageLease = 0
 	tellOfOnlyRecords(t, p)

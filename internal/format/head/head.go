@@ -42,6 +42,14 @@ func (v Voters) Names(node string) bool {
 	return slices.ContainsFunc(v, func(m Member) bool { return m.Name == node })
 }
 
+// IncarnationOf returns the one that votes for a node, or 0.
+func (v Voters) IncarnationOf(node string) entry.Incarnation {
+	if i := slices.IndexFunc(v, func(m Member) bool { return m.Name == node }); i >= 0 {
+		return v[i].Incarnation
+	}
+	return 0
+}
+
 // String lists the voters' names.
 func (v Voters) String() string {
 	names := make([]string, len(v))

@@ -64,7 +64,7 @@ func (m *Machine) disown(epoch entry.Epoch) {
 	if m.leader != nil {
 		m.leader.stepDown("it has forgotten a part of its epoch")
 	}
-	m.forgotten, m.vacancy = epoch, nil
+	m.forgotten, m.vacancy, m.caretaker = epoch, nil, nil
 	m.dropAfter(m.settled)
 	m.disk.synced, m.disk.replace = 0, true // or the next process would offer those entries
 }

@@ -86,9 +86,10 @@ func (l *leader) announcing() bool {
 // and a log that ends in an epoch holds all that was confirmed before it. Every ranking of logs relies on both.
 type win struct {
 	announcement announcement
-	announced    bool // that has passed, and so has the look for a rival's chunks
+	announced    bool // that has passed, and so have the look for a rival's chunks and the dismissal
 	look         look
 	tail         tail
+	dismissal    dismissal
 	counter      uint64
 	listed       bool
 	// afterNotice says that the records were read after its notice had landed, and had no other.
@@ -113,7 +114,7 @@ func (l *leader) announceWin() {
 	if !w.announcement.announced && l.announcedByNotice() {
 		w.announcement.announced, l.sole = true, l.epoch
 	}
-	if l.announce(&w.announcement, w.counter) && alone {
+	if l.announce(&w.announcement, w.counter) && alone && l.dismissCaretakers() {
 		if w.announced = true; !l.opened() {
 			l.open()
 		}

@@ -44,6 +44,7 @@ type peer struct {
 	stance      LeaderStatus
 	stanceUntil MonoTime
 	resigned    entry.Epoch
+	suppliedAt  MonoTime // when this node, as a caretaker, last sent it entries
 
 	progress // while this node leads
 }
@@ -105,6 +106,9 @@ func (m *Machine) PeerDown(name string, refused bool) {
 	}
 	p.refused = p.refused || refused
 	p.liveUntil, p.stanceUntil = 0, 0
+	if m.ward.caretaker == name {
+		m.ward.until = 0
+	}
 	if s := m.source; s != nil && s.leader.Name == name {
 		m.links++
 		m.lostAt = min(m.lostAt, m.now)

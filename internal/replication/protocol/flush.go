@@ -85,7 +85,7 @@ func (l *leader) ailing() bool {
 		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
 	}
 	oldest := l.uploads.Oldest()
-	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() ||
+	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() && !l.dismissing() ||
 		oldest.Failures > 1 && oldest.Waited > limit
 }
 

@@ -109,12 +109,14 @@ func (m *Machine) closedForHeir(reports []reply) rule {
 
 // inherit begins the turn for which a has closed the earlier epochs.
 func (m *Machine) inherit(a *attempt) {
-	m.accept(a.fetched)
-	m.dropAfter(a.target.Index)
+	if !m.install(a) {
+		return
+	}
 	m.observeEpoch(a.turn)
 	m.logger.Info("taking over as an heir", "epoch", m.epoch, "tip", a.target, "fetched", len(a.fetched))
 	m.lead(m.now)
 	l := m.leader
+	l.cleared = l.epoch // its seals were final
 	l.heir, l.leaseEnd, l.claimed.leaseEnd = true, 0, 0
 	l.outage = outageState{quorumAt: m.line.QuorumAt, inheritedEnd: m.line.Until}
 	l.succession.heardAt = m.now

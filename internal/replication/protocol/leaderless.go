@@ -297,7 +297,7 @@ func (m *Machine) waitingFor() string {
 	a := m.vacancy.attempt
 	silent := slices.DeleteFunc(slices.Clone(m.head.Voters), func(v head.Member) bool {
 		// A node that is heard need not hear this one.
-		answers := a == nil || slices.ContainsFunc(a.reports, func(r reply) bool { return r.from.Name == v.Name })
+		answers := a == nil || a.answeredBy(v.Name)
 		return v.Name == m.Self.Name || m.hasStatus(m.find(v.Name), true) && answers
 	})
 	hearsAnother := slices.ContainsFunc(m.head.Voters, func(v head.Member) bool { return v.Name != m.Self.Name && !silent.Names(v.Name) })

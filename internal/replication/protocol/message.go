@@ -142,12 +142,40 @@ type Seal struct {
 	Through entry.Epoch
 	// Line is the id of the award if an heir asks, and 0 if a bidder does.
 	Line uint64
+	// Final says that it is a Dismissal too.
+	Final bool
 }
 
-// A SealReply answers a Seal.
+// A Dismissal asks a node to vouch for no caretaker of an epoch before the winner's, and to be none.
+type Dismissal struct {
+	Winner  entry.Epoch
+	Over    entry.Epoch // of the head that was bid over
+	Attempt uint64
+	Voter   entry.Incarnation // the one that the head names for this node
+}
+
+// A Custody is all that the caretaker of an epoch says.
+type Custody struct {
+	Epoch     entry.Epoch
+	Probe     uint64
+	Committed entry.Position
+	Backed    bool           // a quorum answers it, so reads are worth sending
+	Entries   []*entry.Entry // committed ones, for a node that lacks them
+}
+
+// A Vouch answers a Custody. Only a node that has not been dismissed from Epoch sends one.
+type Vouch struct {
+	Epoch           entry.Epoch
+	Probe           uint64         // or 0, if it has no disk lease
+	Last, Committed entry.Position // as far as it knows
+	Lacks           bool           // it would take the entries after Committed
+}
+
+// A SealReply answers a Seal or a Dismissal.
 type SealReply struct {
 	Attempt   uint64
-	Led       bool // this process led the epoch, and no other has served in it
+	Led       bool // this process led the epoch, no other has served in it, and no earlier one has a caretaker
+	Final     bool // it answers a Dismissal too
 	Remembers bool // the disk remembers the Seal's Voter
 	Trusted   bool // see Config.TrustDisks
 	HoldsTip  bool

@@ -27,6 +27,9 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	if len(m.head.Voters) == 0 || m.headReads.answered < due || m.put != nil || m.anyHearsLeader(false) {
 		return
 	}
+	if m.hasCaretaker() && !m.departure.requested {
+		return // a quorum is alive, and the seal would end its reads
+	}
 	if v.save == nil || v.save.counter != m.head.Counter {
 		v.save = &logSave{counter: m.head.Counter}
 		m.record.Serial++
@@ -45,7 +48,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	if s.saving || m.now < s.retryAt {
 		return
 	}
-	m.seal(m.head.LastEpoch())
+	m.seal(m.head.LastEpoch(), true)
 	m.record.Holds, s.saved = m.holdsThrough(), false
 	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Process: m.Self.Incarnation, Sealed: true}
 	if m.log.contains(m.storedTip()) {

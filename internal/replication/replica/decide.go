@@ -137,6 +137,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 
 func (r *Replica) admit(from head.Member, req *Request) {
 	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age, false}); {
+	case r.answerAsCaretaker(from, req):
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(a, nil)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:

@@ -182,6 +182,10 @@ func (o *forwarder) abandonAttempt(c *Call) {
 // dispatch sends what can be sent, and reports whether that was anything.
 func (r *Replica) dispatch() (sent bool) {
 	route, now := r.Route(), r.now.Instant
+	caretaker := r.CaretakerRoute()
+	if caretaker.Leader != "" {
+		route = caretaker
+	}
 	renewalsOnly := route.Leader == ""
 	if renewalsOnly {
 		route = r.RenewalRoute()
@@ -208,6 +212,9 @@ func (r *Replica) dispatch() (sent bool) {
 	for len(r.heldReads) > 0 && r.readsInFlight < barriersMax && now >= r.readsAt {
 		r.send(pop(&r.heldReads))
 		sent = true
+	}
+	if caretaker.Leader != "" {
+		return sent
 	}
 	local := route.Leader == r.Self.Name
 	for {

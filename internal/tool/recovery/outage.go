@@ -44,10 +44,13 @@ func (r *roll) outageLease() (_ time.Duration, mayServe bool) {
 	}
 	leads := slices.Contains(running, r.head.Holder.Name) || r.head.Award.ID != 0 // any voter may be an heir
 	voters := slices.DeleteFunc(running, func(name string) bool { return !r.head.Voters.Names(name) })
-	if !leads || len(voters) < max(r.head.Quorum, 2) { // an only voter stops with its leader lease
+	switch {
+	case len(voters) < max(r.head.Quorum, 2): // an only voter stops with its leader lease
 		return 0, false
+	case leads:
+		return longest, true
 	}
-	return longest, true
+	return 0, r.head.Tip.Epoch != r.head.Epoch // the holder may never have dismissed its predecessor, which answers reads
 }
 
 // awaitOutageLease returns once the nodes that are given up can serve no more, but for what the operator accepts.
