@@ -67,7 +67,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
 		{"replication/protocol/leaderless.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
 	{name: "a log is saved as final without a seal", story: "TestAVoterThatIsLeftAloneSavesAFinalLogAndTheClusterGoesOnIfTheOthersReturn", edits: []edit{
-		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch())", ""}}},
+		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch(), true)", ""}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
@@ -261,7 +261,7 @@ var mistakes = []mistake{
 	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
 		{"replication/protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
 	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
-		{"replication/protocol/takeover.go", " && m.sole == s.Epoch", ""}}},
+		{"replication/protocol/takeover.go", " && m.sole == epoch && m.cleared == epoch", ""}}},
 	{name: "a voter reports a log that starts after the taker's tip", story: "TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog", edits: []edit{
 		{"replication/protocol/takeover.go", "s.Tip.Index < m.heldAfter()", "false"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{

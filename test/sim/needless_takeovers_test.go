@@ -39,10 +39,7 @@ func TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage(t *testing.T)
 		leader, heal := w.holder(), bucketOutage(w, nil)
 		w.runFor(2 * second)
 		reconnect := w.isolate(leader)
-		resetStreams(w, leader)
-		for _, n := range w.others(leader) { // the simulated network refuses only for a dead process
-			n.process.do(leader.index, func() { n.process.replica.PeerDown(leader.name, true) })
-		}
+		w.seemDead(leader)
 		w.runFor(second)
 		reconnect()
 		w.runFor(w.config.Lease)

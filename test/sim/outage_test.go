@@ -252,7 +252,7 @@ func TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStall
 	tell(t, usualPlan(3, 3), func(w *world) {
 		leader := w.holder()
 		resume := pause(w, leader)
-		w.holdUpABid(time.Hour, w.others(leader))
+		w.holdUpAPlainBid(time.Hour, w.others(leader))
 		heal := bucketOutage(w, nil)
 		resume()
 		w.runFor(5 * second)

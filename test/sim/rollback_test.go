@@ -328,8 +328,17 @@ func (w *world) finely(what string, holds func() bool) {
 	}
 }
 
-// holdUpABid runs until one of two nodes has sent a bid, which hangs for d before it lands. Its later puts fail.
+// holdUpABid is holdUpAPlainBid with final seals, as a shorter lease calls for. A winner can then serve
+// without hearing from anybody again, so nothing but its announcement stops a second one.
 func (w *world) holdUpABid(d time.Duration, two []*node) (bidder, other *node) {
+	for _, n := range two {
+		n.process.replica.Lease -= ms
+	}
+	return w.holdUpAPlainBid(d, two)
+}
+
+// holdUpAPlainBid runs until one of two nodes has sent a bid, which hangs for d before it lands. Its later puts fail.
+func (w *world) holdUpAPlainBid(d time.Duration, two []*node) (bidder, other *node) {
 	bidder, other = two[0], two[1]
 	for _, n := range two {
 		n.delayed, n.weather = delayedPut{"head", d}, weather{refusesPuts: true, sparesRecord: true}

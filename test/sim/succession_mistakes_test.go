@@ -35,7 +35,7 @@ var successionMistakes = []mistake{
 	{name: "a bid seals no turn", story: "TestVotersThatHaveSealedForABid", edits: []edit{
 		{"replication/protocol/takeover.go", ", Through: m.head.LastEpoch()", ""}}},
 	{name: "a saved log seals no turn", story: "TestANodeThatHasSealedEveryTurn", edits: []edit{
-		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch())", "m.seal(0)"}}},
+		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch(), true)", "m.seal(0, true)"}}},
 	{name: "an heir has an outage lease of its own", story: "TestHeirsShareOneOutageLease", edits: []edit{
 		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
 	{name: "an heir forgets when a quorum was last heard", story: "TestAnHeirThatSleepsBeforeAndAfter", edits: []edit{

@@ -57,8 +57,23 @@ func (l *leader) yieldsToSeal() bool {
 		return false // that node would refuse an heir too, so the line is shut first
 	case !l.hasReadLease(), !l.mayCommit() && slices.ContainsFunc(l.peers, func(p *peer) bool { return p.sealed && p.ack.ReachesBucket && l.hasStatus(p, true) }):
 		return true
+	case l.servesBetterAsCaretaker():
+		return true
 	case l.sealTrial == nil:
 		l.sealTrial = l.rehearse()
 	}
 	return l.passed(l.sealTrial, true)
+}
+
+// servesBetterAsCaretaker reports whether only voters that have sealed could give this leader a quorum for its reads.
+// It waits for the others for most of the gap that would end its outage lease anyway.
+func (l *leader) servesBetterAsCaretaker() bool {
+	speaks := func(p *peer) bool { return l.now < p.heard+l.ProgressTimeout }
+	count := 0
+	for _, v := range l.head.Voters {
+		if p := l.find(v.Name); v == l.Self || p != nil && p.process == v && speaks(p) {
+			count++
+		}
+	}
+	return count >= l.head.Quorum && l.now >= l.outage.quorumAt+l.head.Lease*2/3
 }
