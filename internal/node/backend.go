@@ -76,10 +76,11 @@ func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 		return err
 	}
 	for wait.Sleep(ctx, tickInterval) == nil {
-		switch c := m.Cluster(); {
-		case c.Leader == id:
+		switch v := m.view.Load(); {
+		case v.status.ReadsOnly: // the leader that it names has stepped down
+		case v.cluster.Leader == id:
 			return m.Sync(ctx)
-		case c.Leader != 0 && c.Epoch > before.Epoch:
+		case v.cluster.Leader != 0 && v.cluster.Epoch > before.Epoch:
 			return errors.New("another node took over instead")
 		}
 	}

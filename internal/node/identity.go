@@ -158,7 +158,7 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 func (p *deps) admitApplicants(ctx context.Context, r role) {
 	every(ctx, p.Protocol.Lease/3, func() {
 		s := r.Status()
-		if p.ReadOnly || !s.Leading && s.Leader != "" {
+		if p.ReadOnly || !s.Leading && s.Leader != "" && !s.ReadsOnly {
 			return
 		}
 		if err := identity.AdmitApplicants(ctx, p.archive, s.Head.Cluster, p.identity); err != nil {

@@ -19,7 +19,8 @@ func init() {
 		mistake{name: "the word of a winner that dismissed nobody", story: cutOff, edits: []edit{
 			{takeover, " && m.cleared == epoch", ""}}},
 		mistake{name: "a voter that is dismissed vouches", story: "TestACaretakerThatHearsOnlyADismissedVoter", edits: []edit{
-			{caretaker, "c.Epoch <= m.dismissed || ", ""}}},
+			{caretaker, "c.Epoch <= m.dismissed || ", ""},
+			{caretaker, "v.Committed.Index > c.committed.Index || ", ""}}},
 		mistake{name: "a caretaker goes by an old answer", story: "TestACaretakerThatHearsOnlyADismissedVoter", edits: []edit{
 			{caretaker, "caretakersRead{c.probe + 1, done}", "caretakersRead{1, done}"}}},
 		mistake{name: "a winner dismisses before it is announced", story: "TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused", edits: []edit{
@@ -236,6 +237,7 @@ func TestALeaderThatIsPutBackWithItsMemoryTakesNoCare(t *testing.T) {
 		setWeather(weather{refusesLists: true}, w.nodes...)
 		w.finely("another has won", func() bool { return w.holder() != old })
 		w.runFor(second)
+		resetStreams(w, old)
 		resume()
 		w.readAllAlong(3*second, old)
 		w.clearWeather()

@@ -328,12 +328,17 @@ func (w *world) finely(what string, holds func() bool) {
 	}
 }
 
-// holdUpABid is holdUpAPlainBid with final seals, as a shorter lease calls for. A winner can then serve
-// without hearing from anybody again, so nothing but its announcement stops a second one.
-func (w *world) holdUpABid(d time.Duration, two []*node) (bidder, other *node) {
-	for _, n := range two {
+// makeSealsFinal gives the nodes a shorter lease, so that their seals dismiss too. A winner can then serve
+// without hearing from anybody again, and nothing but its announcement stops a second one.
+func makeSealsFinal(nodes ...*node) {
+	for _, n := range nodes {
 		n.process.replica.Lease -= ms
 	}
+}
+
+// holdUpABid is holdUpAPlainBid with final seals.
+func (w *world) holdUpABid(d time.Duration, two []*node) (bidder, other *node) {
+	makeSealsFinal(two...)
 	return w.holdUpAPlainBid(d, two)
 }
 

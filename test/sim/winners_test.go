@@ -199,6 +199,7 @@ func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t 
 		w.afterRenewal()
 		old, last := w.holder(), w.head
 		late, other := w.others(old)[0], w.others(old)[1]
+		makeSealsFinal(late, other)
 		w.finely("the leader puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch, last.Skipped}] != 0 })
 		other.weather = weather{refusesReads: true, losesRecord: true}
 		w.cut([]*node{old}, []*node{other})

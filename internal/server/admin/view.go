@@ -101,8 +101,8 @@ func (v *nodeState) role() status.Role {
 	return status.Joining
 }
 
-// hasLeader does not count a winner that has yet to open its epoch.
-func (v *nodeState) hasLeader() bool { return v.Leader != "" && !v.Opening }
+// hasLeader does not count a winner that has yet to open its epoch, or a leader that has stepped down and only answers reads.
+func (v *nodeState) hasLeader() bool { return v.Leader != "" && !v.Opening && !v.ReadsOnly }
 
 func (v *nodeState) lag(f protocol.FollowerStatus) entry.Index {
 	return v.Last.Index - min(f.Synced, v.Last.Index)

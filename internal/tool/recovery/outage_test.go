@@ -12,17 +12,23 @@ func TestALogThatALaterProcessSavedDoesNotShowThatTheVoterHasStopped(t *testing.
 	for name, c := range map[string]struct {
 		savedBy  map[string]entry.Incarnation // a leads
 		headLost bool
+		unopened bool // the head names no entry of its epoch
 		waits    bool
 	}{
-		"the leader has sealed":                  {savedBy: map[string]entry.Incarnation{"a": voter, "b": later}},
-		"the leader's disk may be a copy":        {savedBy: map[string]entry.Incarnation{"a": later}, waits: true},
-		"both followers have sealed":             {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}},
-		"a follower's disk may be a copy":        {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, waits: true},
-		"two have halted, perhaps on copies":     {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}, headLost: true, waits: true},
-		"one has halted, and one may be a copy":  {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, headLost: true, waits: true},
-		"all have restarted, and none is absent": {savedBy: map[string]entry.Incarnation{"a": later, "b": later, "c": later}, headLost: true},
+		"the leader has sealed": {savedBy: map[string]entry.Incarnation{"a": voter, "b": later}},
+		"a winner has sealed, and its predecessor may be a caretaker": {savedBy: map[string]entry.Incarnation{"a": voter}, unopened: true, waits: true},
+		"a winner and a follower have sealed":                         {savedBy: map[string]entry.Incarnation{"a": voter, "b": voter}, unopened: true},
+		"the leader's disk may be a copy":                             {savedBy: map[string]entry.Incarnation{"a": later}, waits: true},
+		"both followers have sealed":                                  {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}},
+		"a follower's disk may be a copy":                             {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, waits: true},
+		"two have halted, perhaps on copies":                          {savedBy: map[string]entry.Incarnation{"b": voter, "c": voter}, headLost: true, waits: true},
+		"one has halted, and one may be a copy":                       {savedBy: map[string]entry.Incarnation{"b": later, "c": voter}, headLost: true, waits: true},
+		"all have restarted, and none is absent":                      {savedBy: map[string]entry.Incarnation{"a": later, "b": later, "c": later}, headLost: true},
 	} {
 		h := &head.Head{Cluster: 1, Epoch: 1, Counter: 1, Quorum: 2, Holder: head.Member{Name: "a", Incarnation: voter}}
+		if !c.unopened {
+			h.Tip.Epoch = h.Epoch
+		}
 		r := roll{head: h, sound: !c.headLost}
 		for _, node := range []string{"a", "b", "c"} {
 			record := head.Node{Member: head.Member{Name: node, Incarnation: voter}, Seen: h.Mark()}
