@@ -21,7 +21,7 @@ And it stops the leader's reads, which need only happen before the *successor's 
 Lifting a pause takes a put of the head, and so does a bid. So lifting ends no stall: it only saves an epoch.
 
 **Neither design replaces the trial or the rehearsal,** as we had hoped. Those keep *writes* going in an outage. Once `r` voters have paused or sealed, a bid may have landed,
-so nobody may commit until the bucket says whether it has. Only a look at the bucket beforehand can make that rare. So this is one more mechanism, of about 300 lines, and we say so.
+so nobody may commit until the bucket says whether it has. Only a look at the bucket beforehand can make that rare. So this is one more mechanism, of about 350 lines, and we say so.
 In return it changes no rule by which a write is confirmed.
 
 ## The rules
@@ -34,9 +34,9 @@ A sealed voter sends no Ack, and a deposed leader has no permit, as before. No r
 3. **It ends for good** when it is dismissed, halts or finds that it has forgotten a part of its epoch, when it has heard no quorum for a lease, and six hours after its last put was sent.
 4. **Any node** may show the log through that position, and may take the entries up to it from the caretaker, since they are committed. A winner whose chosen log lacks what it has shown does not lead.
 5. **A winner dismisses its predecessors** after its win is announced and its tail is read, and before its opening entry. It asks the same voters as for the seals, and needs answers that would close the epoch by the same rule, (a), (b), (c) or (f).
-   Until then it appends nothing, commits nothing and changes no voters. It dismisses itself last. If it gets too few answers for three seconds, it steps down.
+   Until then it appends nothing, commits nothing and changes no voters. It dismisses itself last. If the nodes that it hears are too few for three seconds, it steps down.
 6. **Rule (b), the holder's word, counts only if that holder has itself got through rule 5.** Else an earlier caretaker may still be answering.
-7. **Some seals dismiss at once:** an heir's, the seal of a saved log, and that of a bidder whose `--lease` is shorter than the head's. A node that has a caretaker with a quorum saves no log, unless it is stopping.
+7. **Some seals dismiss at once:** an heir's, the seal of a saved log, that of a bidder whose `--lease` is shorter than the head's, that of a node which is stopping, and that of a holder which is no caretaker. A node that has a caretaker with a quorum saves no log, unless it is stopping.
 8. **`cairn recover` waits out the read lease** also if the head's holder is accounted for, as long as the head names no entry of its own epoch and the nodes that are given up may be a quorum.
 
 A voter refuses a dismissal from a winner whose epoch it has sealed. That bears only on service.
@@ -75,6 +75,32 @@ with both checks of the simulation: no leader commits a write that began after t
 - A winner that loses its voters between its bid and the dismissal can no longer go on through the bucket alone. That cannot be had too: the other side may be a caretaker with a quorum.
 - Reads still stop if a winner is lost or sealed out between its first dismissal and its first commit, and the bucket then fails. That is the loss of a leader in an outage, and the window is two round trips and a sync.
 - A leader that is put back with its memory, and is then sealed out before it hears any follower, may not know its own last commits. A voter that has shown or holds more tells it so. If none does, it is [J14](bugs/bug-known-J14-a-leader-put-back-with-its-memory.md).
+
+## The stalls that remain
+
+Each needs a bucket that fails, and has a twin run in which the nodes that are asked see the same, and an answer would be stale.
+
+| stall | its twin |
+|---|---|
+| The leader is dead ([N25](bugs/bug-known-N25-a-leader-dies-as-an-outage-begins.md)). | It is only cut off, and confirms writes through the bucket. |
+| A winner is lost after a voter has obeyed its dismissal. | It has its answers, is cut off, and confirms writes through the bucket. If it is only sealed out and still heard, it could say that it never served. That is not built. |
+| A quorum's disks have failed ([touch-3](bugs/bug-touch-3-disks-that-stop-reads-in-an-outage.md)). | Their volumes were given to new processes, which have taken over. |
+| Six hours have passed, or the quorum was away for a lease ([N16](bugs/bug-known-N16-a-quorum-that-was-given-up.md)). | `cairn recover` has given the quorum up. |
+| A head names entries that its leader may not commit ([F5](bugs/bug-F5-a-read-only-node-ran-ahead.md), [F101](bugs/bug-F101-no-reads-while-a-head-waits-for-its-record.md)). | A read-only node has seen that head for a lease, and shows them. If it never did, it would lack the last confirmed writes of a cluster that is down. A caretaker could answer for the first lease, and does not. |
+
+One has no proof: a single follower that has sealed in vain serves nothing until the bucket is back, though the others do.
+
+## What a reader of the design asked for
+
+A node that is stopping now dismisses with its seal, since a winner may not find it again. An heir that has not claimed the head leaves no caretaker. A winner waits for as long as it hears the voters that it asks.
+And a node with a caretaker names it as the leader after half a second, since Kubernetes' streams require one.
+
+## Tests
+
+Four stories lost their marks, and `test/sim/caretaker_test.go` has fourteen more, with eighteen planted mistakes. One test has real processes and a proxy.
+
+The stories of second winners cut a winner off just after its bid, and need it to serve alone, which it now cannot. They give the bidders a lease that is a millisecond shorter (`makeSealsFinal`), so that their seals dismiss too.
+That is the old order exactly, and no limit or check of theirs has changed. The new order meets heads that are put back in the model and in `TestPutBackSeeds`.
 
 ## The model
 

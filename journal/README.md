@@ -399,6 +399,7 @@ Each is true of the commits that it names.
 - [986](986-a-clones-leader-as-a-peer.md) A clone's leader as a peer
 - [987](987-three-more-models.md) Three more models
 - [988](988-a-clone-and-no-backlog.md) A clone, and a node with no backlog
+- [1040](1040-a-caretaker-for-reads.md) A takeover that stops no reads: seal, bid, dismiss
 - [1080](1080-a-head-that-a-peer-sends.md) A head that a peer sends
 - [989](989-trying-the-look-at-a-start.md) Trying the look at a start, and the bound on repeated uploads
 - [1050](1050-light-nodes.md) Light nodes

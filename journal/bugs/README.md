@@ -182,7 +182,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full
 - [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
-- [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put (open)
+- [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put
 - [F81](bug-F81-a-refusal-that-nobody-heard.md) After 7 s without a leader, Python's and npm's new watches were dead, with no error
 - [F82](bug-F82-a-refusal-stopped-the-other-watches.md) Revoking the right to one key stopped an npm client's other watches for good
 - [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
@@ -521,8 +521,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [untested-4](bug-untested-4-a-full-store-refuses-a-smaller-value.md) A store that is full by memory can refuse a smaller value (open)
 - [rejoin-1](bug-rejoin-1-a-halted-node-that-lagged-panicked.md) A halted node whose log lagged its head panicked
 - [tallow-1](bug-tallow-1-a-bucket-that-refuses-gets.md) A leader steps down while the bucket refuses gets, and nobody serves
-- [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader (open)
-- [tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md) While listings are refused, a short pause of the leader stops the cluster (open)
+- [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader
+- [tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md) While listings are refused, a short pause of the leader stops the cluster
 - [rounds-1](bug-rounds-1-an-old-recover-and-a-new-saved-log.md) 13136ef0's `cairn recover` cannot read a log that a newer node saved
 - [rounds-2](bug-rounds-2-a-backup-reports-on-top-of-damage.md) `cairn backup` reports revisions that rest on a damaged object of its own
 - [rounds-3](bug-rounds-3-a-restore-vouches-for-an-old-backup.md) a restore from a backup of 13136ef0 claims to have all that was reported

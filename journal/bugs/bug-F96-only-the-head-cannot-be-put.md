@@ -1,4 +1,4 @@
-# F96: Reads stop if only the head cannot be put (open)
+# F96: Reads stop if only the head cannot be put
 
 Narrowed by [782](../782-two-stalls-narrowed.md).
 
@@ -16,3 +16,5 @@ And a second writer of the head is a risk to everything, in order to cure a stal
 
 **What is left of F96** is marked in `TestReadsOutlastTheWritesWhileOnlyTheRecordsCanBePut`. That story and `TestALeaderThatAloneCanPutOnlyItsRecordGivesWayWhenWritesStop` look alike to every node until a follower puts the head.
 The leader must stay in the first, and go in the second. A follower could try by putting the head's own bytes again. That was not built: such a put may land on a head that has been put back, and it can change the ETag under a bid.
+
+**Since then,** [a caretaker](../1040-a-caretaker-for-reads.md) answers the reads, and the test has lost its mark. Writes still wait for the bucket.

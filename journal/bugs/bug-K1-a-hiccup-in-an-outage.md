@@ -45,3 +45,5 @@ So every node that has had a report would first have to promise not to serve, an
 
 **K1's two runs look alike.** Voters B and C have sealed the epoch, B's bid gets no answer, and then A and C lose the bucket and B. In one run the bid was lost. In the other it landed, and B confirms writes through the bucket.
 A read at A or C would be stale in the second. If B is still heard it could promise not to serve, but that needs the new message above. [A rehearsal](bug-replication-B4-a-pause-early-in-an-outage.md) adds nothing here, since the trial is one.
+
+**Since then,** [a caretaker](../1040-a-caretaker-for-reads.md) answers the reads, and the test has lost its mark. Writes still wait for the bucket.

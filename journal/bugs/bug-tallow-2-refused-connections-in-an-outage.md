@@ -1,4 +1,4 @@
-# tallow-2: In an outage, refused connections depose a live leader (open)
+# tallow-2: In an outage, refused connections depose a live leader
 
 **Found by** an independent check of the promises, with real processes. The guarantees named the case, but the known issues did not.
 
@@ -10,3 +10,5 @@ With the forwarder only paused, service went on. It breaks promises 34 and 130.
 **No fix was built.** It was found too late to test a change of the protocol. To try: require the trial after a refused connection too. That would add a put to every failover after a kill.
 
 **Test.** `TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage` in test/sim.
+
+**Since then,** [a caretaker](../1040-a-caretaker-for-reads.md) answers the reads, and the test has lost its mark. Writes still wait for the bucket.

@@ -1,4 +1,4 @@
-# tallow-3: While listings are refused, a short pause of the leader stops the cluster (open)
+# tallow-3: While listings are refused, a short pause of the leader stops the cluster
 
 **Found by** an independent check of the promises, with real processes.
 
@@ -10,3 +10,5 @@ Service went on without the pause, and with the same pause in a total outage. It
 **No fix was built.** It was found too late to test a change of the protocol. To try: have the trial list and read too, beside its put.
 
 **Test.** `TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused` in test/sim.
+
+**Since then,** [a caretaker](../1040-a-caretaker-for-reads.md) answers the reads, and the test has lost its mark. Writes still wait for the bucket.

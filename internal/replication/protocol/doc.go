@@ -15,7 +15,7 @@
 //  3. An epoch is closed before anyone bids for the next, and the bidder first takes
 //     a log that holds all that was committed in it (takeover.go).
 //  4. A read is answered only on evidence, from after it began, that the leader had no
-//     successor (readindex.go).
+//     successor (readindex.go), or none that has served (caretaker.go, dismissal.go).
 //  5. Nothing is confirmed on a head's word until its holder's record tells of it, and
 //     the others' records do not oppose it. So an epoch's entries have one author, even
 //     if someone puts an older head back (announce.go, notice.go, witness.go, halt.go).
@@ -35,6 +35,6 @@
 // Voters that have lost the leader tell each other, and the one with the best log asks them
 // to seal the epoch. The old leader can then commit nothing, so nobody waits for its lease.
 // The candidate puts the head, and beside it a record that gives notice. When both have landed
-// it puts the record of its win, and beside that lists the others'. Then it appends the
-// epoch's first entry, and serves once that is committed.
+// it puts the record of its win, and beside that lists the others'. Until then the old leader,
+// if it lives, answers reads. The winner dismisses it, appends the epoch's first entry, and serves once that is committed.
 package protocol

@@ -2,7 +2,7 @@ package protocol
 
 // A seal cannot be undone, and only a put of the head begins the next epoch. If the
 // voters sealed out a leader that had merely stalled while the bucket takes no puts,
-// nobody could serve until it was back. So a candidate first tries the bucket, by
+// nobody could write until it was back. So a candidate first tries the bucket, by
 // putting its own record. A read would not do: a bucket may refuse only puts.
 //
 // This only delays a takeover, and so does not bear on safety.
