@@ -44,6 +44,7 @@ type Layer struct {
 	Epoch  entry.Epoch    `json:"epoch"`
 	Serial uint64         `json:"serial"`
 	At     entry.Position `json:"at"`
+	Wall   int64          `json:"wall"`
 	Weight int64          `json:"weight"` // its OwnWeight
 	Parts  int            `json:"parts"`
 }
@@ -70,17 +71,19 @@ func (l Layers) Through() (revision int64) {
 func (s Snapshot) OwnWeight() int64 { return s.Weight - s.Inherited }
 
 // AsLayer returns what a later snapshot says of s.
-func (s Snapshot) AsLayer() Layer { return Layer{s.Epoch, s.Serial, s.At, s.OwnWeight(), s.Parts} }
+func (s Snapshot) AsLayer() Layer {
+	return Layer{s.Epoch, s.Serial, s.At, s.Wall, s.OwnWeight(), s.Parts}
+}
 
 // Chain returns the snapshots whose objects s needs: its layers, and then itself.
-// A layer does not know its Wall, and its Weight is its OwnWeight.
+// The Weight of a layer is its OwnWeight.
 func (s Snapshot) Chain() []Snapshot {
 	var (
 		chain  []Snapshot
 		before Layers
 	)
 	for i, l := range s.Layers.List() {
-		chain = append(chain, Snapshot{Cluster: s.Cluster, Epoch: l.Epoch, Serial: l.Serial, At: l.At, Weight: l.Weight, Parts: l.Parts, Inheritance: Inheritance{Layers: before}})
+		chain = append(chain, Snapshot{Cluster: s.Cluster, Epoch: l.Epoch, Serial: l.Serial, At: l.At, Wall: l.Wall, Weight: l.Weight, Parts: l.Parts, Inheritance: Inheritance{Layers: before}})
 		before[i] = l
 	}
 	return append(chain, s)

@@ -25,7 +25,7 @@ import (
 //
 // The *essential* objects are those that hold the present state: the newest snapshot with its layers, and the chunks
 // after it. They are listed in every round, and slowly read. The layers that the next snapshot may build on are read too, since
-// nothing else would ever replace a damaged one. The rest hold only history, and are only listed.
+// a damaged one would be passed on. The rest hold only history, and are only listed.
 
 const (
 	// checkInterval separates the rounds. At S3's prices their three listings cost $1.30 a month.
@@ -263,7 +263,7 @@ func (c *Checker) Step(ctx context.Context, h head.Head) error {
 }
 
 // nextToScrub returns this round's share of the objects: those that have waited longest. Most are replaced
-// before their turn comes, and must not keep it from the layers that last for months.
+// before their turn comes, and must not keep it from the layers, which last for a day.
 func (c *Checker) nextToScrub(objects []expected) (share []expected) {
 	objects = slices.DeleteFunc(objects, func(e expected) bool { return !e.essential && !e.lasting || !fits(c.seen[e.name], e.bytes) })
 	var total int64

@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/bootstrap"
@@ -103,6 +106,33 @@ func wantNoOtherSnapshotObjects(l *Leader) {
 	needed := snapshotObjects(slices.Concat(l.Latest.Snapshots, l.Latest.Outlines())...)
 	if left := slices.DeleteFunc(l.Names(objname.SnapshotsPrefix), func(name string) bool { return slices.Contains(needed, name) }); len(left) > 0 {
 		l.T.Errorf("%v are left", left)
+	}
+}
+
+func TestADeletedValueLeavesTheBucketThoughItsLayerStaysMostlyLive(t *testing.T) {
+	l := layered(t, oneAtATime)
+	deleted := l.State().Get([]byte("/cold/first/0"))
+	l.Do(store.DeleteRange(&pb.DeleteRangeRequest{Key: deleted.Key}))
+	isKept := func() bool {
+		l.RunLayered(40)
+		settle(l)
+		return slices.ContainsFunc(l.Names(""), func(name string) bool { return bytes.Contains(l.Contents(name), l.ValueOf(deleted)[100:300]) })
+	}
+	if !isKept() {
+		t.Fatal("no layer has kept it")
+	}
+	if l.Now = l.Now.Add(layers.AgeMax); isKept() {
+		t.Error("it is still there")
+	}
+}
+
+func TestABucketThatHasASizeGetsNoLayersOrOutlines(t *testing.T) {
+	l := NewLeader(t, oneAtATime, Policy{SnapshotChunks: 4, OutlineEntries: 1})
+	l.Keeper.FitIn(func() Room { return Room{PutBytes: 1 << 30, FitsSnapshot: true} })
+	for len(l.Latest.Snapshots) < 6 {
+		if l.RunLayered(1); l.Latest.NewestSnapshot().Inherited > 0 || l.Latest.Outline.Outline {
+			t.Fatalf("the head has %+v", l.Latest.Manifest)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func AllKeys(state *store.State) []*entry.KeyValue {
 // appendInheritance appends nothing for a whole snapshot. Otherwise it begins with a 0, which is no key's length:
 //
 //	uvarints  0, the weight that is inherited, the number of layers
-//	and for each layer its position, and as uvarints its epoch, serial, weight and parts
+//	and for each layer its position, and as uvarints its epoch, serial, wall, weight and parts
 //
 // The head says the same. This is for the time when that is lost.
 func appendInheritance(b []byte, in head.Inheritance) []byte {
@@ -67,7 +67,7 @@ func appendInheritance(b []byte, in head.Inheritance) []byte {
 		b = appendNumbers(b, 0, in.Inherited, int64(len(list)))
 	}
 	for _, l := range list {
-		b = appendNumbers(entry.AppendPosition(b, l.At), int64(l.Epoch), int64(l.Serial), l.Weight, int64(l.Parts))
+		b = appendNumbers(entry.AppendPosition(b, l.At), int64(l.Epoch), int64(l.Serial), l.Wall, l.Weight, int64(l.Parts))
 	}
 	return b
 }
@@ -80,7 +80,7 @@ func readInheritance(r *codec.Reader) (in head.Inheritance) {
 		r.Fail("it has too many layers")
 	}
 	for i := range min(n, head.LayersMax) {
-		in.Layers[i] = head.Layer{At: entry.ReadPosition(r), Epoch: entry.Epoch(r.Uvarint()), Serial: r.Uvarint(), Weight: int64(r.Uvarint()), Parts: int(r.Uvarint())}
+		in.Layers[i] = head.Layer{At: entry.ReadPosition(r), Epoch: entry.Epoch(r.Uvarint()), Serial: r.Uvarint(), Wall: int64(r.Uvarint()), Weight: int64(r.Uvarint()), Parts: int(r.Uvarint())}
 	}
 	return in
 }

@@ -174,15 +174,19 @@ func (c *Copier) read(ctx context.Context, p piece, wait pace) error {
 	return c.readSnapshot(ctx, *p.snapshot, wait, parallelism)
 }
 
+// checkDescription does without that of a snapshot which has expired, and may live on as a layer.
 func (b *Backup) checkDescription(ctx context.Context, s head.Snapshot) error {
 	data, err := b.get(ctx, finishedName(s))
 	if err == nil {
 		_, err = head.DecodeFromBackup[head.Snapshot](data)
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", finishedName(s), err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if expired, err := b.expired(ctx); err != nil || s.At.Index < expired {
+		return err
+	}
+	return fmt.Errorf("%s: %w", finishedName(s), err)
 }
 
 // isUnreadable tells an object that a restore could not use from a request that has failed.

@@ -160,3 +160,17 @@ func TestALostOrDamagedLayerIsCopiedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotThatExpiresWhileItIsCheckedAndStaysAsALayerIsNoDamage(t *testing.T) {
+	w := newLayeredWorld(t)
+	c := w.newCopier()
+	for range 10 {
+		w.takeSnapshots(1)
+		w.run(c, 0)
+	}
+	pieces := snapshotPieces(c.catalog.bases)
+	w.run(w.newCopier(), time.Second)
+	if must(0, c.checkAll(w.Ctx, pieces)); len(c.Findings().Damage) > 0 {
+		t.Error(c.Findings().Damage)
+	}
+}

@@ -9,6 +9,7 @@ package layers
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -19,6 +20,8 @@ import (
 const (
 	// SnapshotsMax bounds those that the head names.
 	SnapshotsMax = 8
+	// AgeMax is how long a line lasts. A value that has been deleted must leave the bucket in the end, though its neighbours never change.
+	AgeMax = 24 * time.Hour
 	// keysBetweenYields is about a millisecond of weighing.
 	keysBetweenYields = 16 << 10
 )
@@ -45,6 +48,9 @@ func HaveTwoCopies(snapshots []head.Snapshot) bool {
 // as much as it does. The first layer that is not kept is written again, and so is each one after it.
 func Inherit(base head.Snapshot, state *store.State, bytesMin int64) (in head.Inheritance) {
 	chain := base.Chain()
+	if state.Stamp().Time().Sub(time.UnixMilli(chain[0].Wall)).Abs() >= AgeMax { // a wrong clock costs only a whole snapshot
+		return in
+	}
 	live := weigh(chain, state)
 	kept := 0
 	for kept < len(chain) && live[kept] >= max(chain[kept].OwnWeight()/2, bytesMin) {
