@@ -455,11 +455,11 @@ func TestAReplayHoldsTheValuesThatTheCacheHasNoRoomForAStretchAtATime(t *testing
 
 		// Whatever one of these kept would be missing below.
 		for range 8 {
-			r.History.CacheOmitted(r.t.Context(), start, nil).Close()
+			r.History.CacheOmitted(r.t.Context(), start, nil, nil).Close()
 		}
 
 		// Nothing is still held, so another look ahead gets its whole share, and no more.
-		ahead := r.History.CacheOmitted(r.t.Context(), start, nil)
+		ahead := r.History.CacheOmitted(r.t.Context(), start, nil, nil)
 		defer ahead.Close()
 		var held int64
 		for _, record := range r.Records()[keys:] {

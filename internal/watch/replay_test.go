@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
 const (
@@ -318,4 +319,48 @@ func TestAWatcherCatchesUpThoughRecordsLeaveMemoryFasterThanTheBucketAnswers(t *
 			})
 		})
 	}
+}
+
+// withLongValues is withLongHistory for values that the chunks keep apart, and do not compress.
+func withLongValues(t *testing.T, test func(r rig, stored int64)) {
+	run(t, historytest.Options{RecentBytes: 64 << 10, BlockBytes: 32 << 10, WholeChunks: true, Values: values.Options{MemoryBytes: 64 << 20}}, Options{}, func(r rig) {
+		random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4000)
+		for i := range 3 * machines {
+			_, _ = random.Read(value)
+			if r.Put(machine(7*i), string(value)); i%500 == 499 {
+				r.Flush()
+			}
+		}
+		var stored int64
+		for _, c := range r.Chunks() {
+			stored += c.Bytes
+		}
+		r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
+		time.Sleep(5 * time.Second) // for the index
+		r.Bucket.BytesRead.Store(0)
+		test(r, stored)
+	})
+}
+
+func TestAWatcherOfATenthOfTheKeysReadsLittleMoreThanATenthOfHistory(t *testing.T) {
+	withLongValues(t, func(r rig, stored int64) {
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine/01"), Start: 1, PrevKV: true})
+		settle()
+		if c.verify(); r.Bucket.BytesRead.Load() > stored*14/100 {
+			r.t.Fatalf("read %d bytes of a history of %d", r.Bucket.BytesRead.Load(), stored)
+		}
+	})
+}
+
+func TestAWatcherThatBoardsANarrowPassGetsItsOwnValues(t *testing.T) {
+	withLongValues(t, func(r rig, _ int64) {
+		first, second := r.connect(), r.connect()
+		first.watch(Request{Range: prefix("machine/01"), Start: 1})
+		time.Sleep(bucketLatency)
+		second.watch(Request{Range: prefix("machine/05"), Start: 1000, PrevKV: true})
+		settle()
+		first.verify()
+		second.verify()
+	})
 }

@@ -161,6 +161,9 @@ func (e *Entry) Decode(b []byte) (*Entry, error) {
 // Summary returns e's encoding without its large values.
 func (e *Entry) Summary() []byte { return summaryOf(e.encoded) }
 
+// IsSummary reports whether b, which starts with a summary, has nothing after that.
+func IsSummary(b []byte) bool { return len(summaryOf(b)) == len(b) }
+
 // summaryOf returns the summary that b starts with, or nil if b is too short.
 func summaryOf(b []byte) []byte {
 	if len(b) < prefixBytes || uint64(binary.LittleEndian.Uint32(b[checksumBytes:])) > uint64(len(b)) {

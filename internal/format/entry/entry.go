@@ -100,6 +100,9 @@ func (e *Entry) PlainBytes() int {
 		if v := &e.Changes[i].Value; v.Packed() {
 			bytes += v.Len() - len(v.bytes)
 		}
+		if kv := &e.Changes[i]; e.encoded == nil { // it was decoded from its summary
+			bytes += len(kv.Key) + len(kv.Value.bytes)
+		}
 	}
 	return bytes
 }

@@ -66,8 +66,8 @@ type Chunk struct {
 	Last    entry.Position `json:"last"`
 	Wall    int64          `json:"wall"`   // of the last entry
 	Weight  int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
-	// Summary is the offset at which its blocks end, and Footer that at which the
-	// summaries of its entries do. They are equal if it has no summaries.
+	// The summaries of its entries lie between the offsets Summary and Footer, after its values.
+	// Those are equal if it has nothing but whole records.
 	Summary int64 `json:"summary"`
 	Footer  int64 `json:"footer"`
 	Bytes   int64 `json:"bytes"`
@@ -78,6 +78,8 @@ type Chunk struct {
 	Omitted uint64 `json:"omitted,string,omitempty"`
 	// Foldered says that its object is in the folder of its thousand entries. Formats 10 and 11 had no such folders.
 	Foldered bool `json:"foldered,omitempty"`
+	// Apart says that its long values are in blocks of their own, which end at Summary. Formats 10 and 11 had none.
+	Apart bool `json:"apart,omitempty"`
 	// Inline, if not empty, is the whole object, which the bucket may lack until
 	// the chunk moves to an index. One put thus both stores and names a few writes.
 	Inline Inline `json:"inline,omitempty"`

@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
@@ -438,10 +439,16 @@ func (s *Server) answerFromRecord(ctx context.Context, r *pb.TxnRequest, v store
 	}
 	replaced := store.Replaced(v, nil)
 	if v.Wrote {
-		err := s.history.Fetch(ctx, []int64{v.RevisionAfter()}, func(records []entry.Record) func() bool {
+		err := s.history.Fetch(ctx, chunk.Picking(chunk.Pick{Revision: v.RevisionAfter()}), func(records []entry.Record) func() bool {
 			return func() bool {
 				for _, record := range records {
-					replaced = store.Replaced(v, record.Previous)
+					previous := slices.Clone(record.Previous) // whose memory is used again
+					for i, kv := range previous {
+						if kv != nil {
+							previous[i] = kv.Clone()
+						}
+					}
+					replaced = store.Replaced(v, previous)
 				}
 				return true
 			}

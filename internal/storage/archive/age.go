@@ -109,12 +109,11 @@ func (a *Archive) lastStamp(ctx context.Context, c head.Chunk) (entry.Stamp, err
 		return entry.Stamp{}, err
 	}
 	block := footer.block(len(footer.blocks) - 1)
-	block.Chunk = c // which may be inline
-	packed, err := a.FetchBlock(ctx, block)
+	sections, err := a.fetchCached(ctx, chunkObject(c), block.Offset, block.Bytes)
 	if err != nil {
 		return entry.Stamp{}, err
 	}
-	records, err := packed.Records(nil)
+	records, err := Packed{Block: block, section: sections[0]}.summaries(new(Scratch))
 	if err != nil {
 		return entry.Stamp{}, err
 	}

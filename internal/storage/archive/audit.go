@@ -91,7 +91,7 @@ func (v Auditor) checkIndex(ctx context.Context, x head.Index, floor entry.Index
 		if l.check() != nil {
 			return nil // the chunk is to blame, and its turn will come
 		}
-		if !slices.Equal(l.blocks, listed[i].blocks) {
+		if !slices.Equal(l.blocks, listed[i].blocks) || !bytes.Equal(l.values, listed[i].values) {
 			return Disagrees(objname.Index(x), objname.Chunk(l.Chunk))
 		}
 	}
@@ -175,7 +175,7 @@ func (v Auditor) explainGap(ctx context.Context, gap head.Chunk) (found []*Damag
 
 func (v Auditor) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, section, error) {
 	blocks, err := v.DownloadChunk(ctx, c, nil)
-	if err == nil && hasSummaries(c) {
+	if err == nil && hasSummaries(c) && !c.Apart {
 		// Summaries that lead to the same last checksum as the entries are those of the entries.
 		var sections []section
 		if sections, err = v.fetch(ctx, chunkObject(c), c.Summary, c.Footer-c.Summary); err == nil {

@@ -60,14 +60,21 @@ func (a *Archive) PassesThrough(ctx context.Context, chunks []head.Chunk, index 
 	return found, err
 }
 
-// VisitChunk passes c's records to yield, which must not keep them.
+// VisitChunk passes c's records to yield, which must not keep them, nor use their large values.
 func (a *Archive) VisitChunk(ctx context.Context, c head.Chunk, yield func(entry.Record)) error {
+	if c.Apart {
+		_, sections, err := a.download(ctx, chunkObject(c), c.Summary, c.Footer-c.Summary, nil)
+		if err != nil {
+			return err
+		}
+		return a.walkSummaries(c, sections, func(e *entry.Entry) { yield(entry.Record{Entry: e}) })
+	}
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return err
 	}
 	var scratch Scratch
-	return a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, yield)
+	return a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return b.summaries(&scratch) }, yield)
 }
 
 // A Kinship says how a position stands to a head's history.

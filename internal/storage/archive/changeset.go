@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // A ChangeSet gathers changes in the order of the log, and gives them back in that of their keys.
@@ -100,7 +101,7 @@ func (s *ChangeSet) sort(words []uint64, depth int) {
 	shared := s.key(words[0])[depth:]
 	for _, w := range words {
 		if key := s.key(w)[depth:]; !bytes.HasPrefix(key, shared) {
-			shared = shared[:sharedBytes(key, shared)]
+			shared = shared[:chunk.SharedBytes(key, shared)]
 		}
 	}
 	depth += len(shared)
@@ -121,17 +122,4 @@ func (s *ChangeSet) sort(words []uint64, depth int) {
 		}
 		words = words[tied:]
 	}
-}
-
-// sharedBytes returns the length of the prefix that a and b share.
-func sharedBytes(a, b []byte) (n int) {
-	for ; n+8 <= min(len(a), len(b)); n += 8 {
-		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
-			return n + bits.TrailingZeros64(differ)/8
-		}
-	}
-	for n < min(len(a), len(b)) && a[n] == b[n] {
-		n++
-	}
-	return n
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,30 +11,24 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
-// A chunk is a section for each block, perhaps some of summaries, two for the footer,
-// and the footer's offset in 8 bytes. A block is a run of records:
+// A chunk is a section for each block of values, one for each block of records, two for the footer, and the
+// footer's offset in 8 bytes. Package chunk encodes the blocks. The footer is the chunk's After and its layout,
+// and then its keys.
 //
-//	entry     verbatim, behind its length
-//	for each of its changes:
-//	  the previous version, as entry.AppendVersion writes it, and if its value is large:
-//	  byte      1 if the value's bytes follow
-//
-// A previous value is in the same block as its successor, which it mostly
-// resembles, so it compresses to little. The summaries are those of all the entries,
-// each behind its length, and are all that a restore reads. The footer is the chunk's
-// After and its layout, and then its keys.
+// Formats 10 and 11 kept no value apart, and instead had the entries' summaries a second time, after the
+// records, each behind its length. In both layouts a restore reads only from Summary to Footer, if that is anything.
 
 const (
 	trailerBytes   = 8
 	footerSections = 2
-	// A chunk has summaries if its blocks are at least summaryGain times as large. Otherwise
-	// a restore reads the blocks, and little is stored twice.
-	summaryGain = 8
-	// versionBytesUsual is what a previous version takes beside its value.
-	versionBytesUsual = 24
+	// A block of values takes one part in valueBlockShare of Options.BlockBytes, since it shrinks no further.
+	valueBlockShare = 4
+	// A block of records also ends once its values that are apart take apartFactor times Options.BlockBytes, unpacked.
+	apartFactor = 4
 )
 
 // packChunk builds a new chunk's object, and returns its footer, decoded. The backlog on a node's disk has no folders.
@@ -47,30 +40,35 @@ func (p *packer) packChunk(ring *crypt.Ring, cluster uint64, epoch entry.Epoch, 
 func (p *packer) packLike(ring *crypt.Ring, c head.Chunk, records []entry.Record, blockBytes int) *table {
 	after, last := c.After, records[len(records)-1]
 	l := layout{Chunk: head.Chunk{Cluster: c.Cluster, Epoch: c.Epoch, Foldered: c.Foldered, After: after, Last: last.Position, Wall: last.Wall, Omitted: omitted(records)}}
+	var storedBytes int64
 	for _, r := range records {
 		if !r.Follows(after) {
 			panic(fmt.Sprintf("archive: entry %v does not follow %v in a chunk", r.Position, after))
 		}
 		after = r.Position
-		l.Weight += int64(len(r.Bytes()))
+		l.Weight, storedBytes = l.Weight+int64(r.PlainBytes()), storedBytes+int64(len(r.Bytes()))
 	}
 
-	p.begin(ring, objname.Chunk(l.Chunk), l.Weight)
-	var rawBytes, summaryBytes int
+	p.begin(ring, objname.Chunk(l.Chunk), min(l.Weight, 5*storedBytes/2))
+	l.values = p.values.WriteValues(records, blockBytes/valueBlockShare, func(block []byte) int64 {
+		start := len(p.object)
+		p.object = appendPlainSection(ring, p.object, p.name, block)
+		maybeYield(len(block) * valueBlockShare)
+		return int64(len(p.object) - start)
+	})
+	l.Apart, l.Summary = l.values != nil, int64(len(p.object))
+
+	var apartBytes int64
 	for i, r := range records {
-		p.block, summaryBytes = appendRecord(p.block, r), summaryBytes+len(r.Summary())
-		if len(p.block) >= blockBytes || i == len(records)-1 {
-			rawBytes += len(p.block)
+		var apart int
+		p.block, apart = chunk.AppendRecord(p.block, r)
+		if apartBytes += int64(apart); len(p.block) >= blockBytes || apartBytes >= apartFactor*int64(blockBytes) || i == len(records)-1 {
 			p.endBlock()
-			l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
+			l.blocks, apartBytes = append(l.blocks, blockEnd{r.Revision, int64(len(p.object)), apartBytes}), 0
 		}
 	}
-
-	l.Summary = int64(len(p.object))
-	if rawBytes >= max(summaryGain*summaryBytes, blockBytes) {
-		for i, r := range records {
-			p.appendSummary(r.Entry, i == len(records)-1, blockBytes)
-		}
+	if !l.Apart {
+		l.Summary = int64(len(p.object))
 	}
 
 	l.Footer = int64(len(p.object))
@@ -125,111 +123,75 @@ func decodeFooter(footer []section, objectBytes int64) (*table, error) {
 	return &table{chunks: []layout{l}, keys: footer[1]}, r.Finish()
 }
 
-func appendRecord(b []byte, r entry.Record) []byte {
-	// Growing by steps would leave much garbage, for a deletion of many keys.
-	b = slices.Grow(b, len(r.Bytes())+int(r.ReplacedBytes())+len(r.Previous)*versionBytesUsual)
-	b = codec.AppendBytes(b, r.Bytes())
-	stores := r.StoresPrevious()
-	for _, previous := range r.Previous {
-		b = entry.AppendVersion(b, previous)
-		if previous == nil || !previous.Value.Large() {
-			continue
-		}
-		stored := stores && previous.Value.Loaded()
-		if b = codec.AppendBool(b, stored); stored {
-			b = append(b, previous.Value.Bytes()...)
-		}
-	}
-	return b
-}
-
-// readPrevious reads what appendRecord wrote of a previous version into kv, and returns that or nil.
-func readPrevious(r *codec.Reader, key []byte, kv *entry.KeyValue) *entry.KeyValue {
-	if entry.ReadVersion(r, key, kv) == nil {
-		return nil
-	}
-	if kv.Value.Large() && r.Bool() {
-		*kv = *kv.WithValue(r.Take(kv.Value.Len()))
-	}
-	return kv
-}
-
 // A Scratch is the memory of one decoded block, which the next can use again.
 type Scratch struct {
-	raw      []byte
-	records  []entry.Record
-	entries  []*entry.Entry
-	versions []entry.KeyValue
-	previous []*entry.KeyValue
+	raw     []byte // the block, in buffer or in its section
+	buffer  []byte
+	decoder chunk.Decoder
 }
 
-// decodeRecords decodes the block in s.raw. With ownEntries each entry gets memory
-// of its own; all else is s's.
-func (s *Scratch) decodeRecords(ownEntries bool) ([]entry.Record, error) {
-	s.records, s.versions, s.previous = s.records[:0], s.versions[:0], s.previous[:0]
-	r := codec.NewReader(s.raw)
-	for r.Len() > 0 {
-		e, err := s.decodeEntry(r.Bytes(), ownEntries)
-		if err != nil {
-			return nil, err
-		}
-		record, first := entry.Record{Entry: e}, len(s.previous)
-		// Growing by steps would leave each step's array in use, for a deletion of many keys.
-		s.versions, s.previous = slices.Grow(s.versions, len(e.Changes)), slices.Grow(s.previous, len(e.Changes))
-		for i := range e.Changes {
-			s.versions = append(s.versions, entry.KeyValue{})
-			s.previous = append(s.previous, readPrevious(&r, e.Changes[i].Key, &s.versions[len(s.versions)-1]))
-			record.Previous = slices.Clip(s.previous[first:])
-		}
-		s.records = append(s.records, record)
+// open makes a section the block.
+func (s *Scratch) open(packed section) (err error) {
+	var plain bool
+	if s.raw, plain = packed.plain(); !plain {
+		s.buffer, err = packed.unpack(s.buffer)
+		s.raw = s.buffer
 	}
-	return s.records, r.Err()
+	return err
 }
 
-func (s *Scratch) decodeEntry(encoded []byte, own bool) (*entry.Entry, error) {
-	if own {
-		return entry.Decode(bytes.Clone(encoded))
-	}
-	if len(s.entries) == len(s.records) {
-		s.entries = append(s.entries, new(entry.Entry))
-	}
-	return s.entries[len(s.records)].Decode(encoded)
-}
-
-// A Block is the part of a chunk that holds the revisions after After, through
+// A Block is the part of a chunk that holds the records of the revisions after After, through
 // Last. Entries that take no revision may be in any block.
 type Block struct {
 	Chunk         head.Chunk
 	After, Last   int64
 	Offset, Bytes int64 // in the chunk's object
+	apartBytes    int64 // of its values that are apart, unpacked
 }
 
-// A Packed is a block that has been downloaded and checked, but not yet
-// decompressed. It is safe for concurrent use.
+// A Packed is a block of records that has been downloaded and checked, but not yet
+// decompressed, with those of its chunk's values that came with it. It is safe for concurrent use.
 type Packed struct {
 	Block
 	section section
+	values  *chunk.Values
 }
 
-// DecodedBytes returns about how much memory the block's records take.
-func (p Packed) DecodedBytes() int { return p.section.rawBytes() }
+// DecodedBytes returns about how much memory the block's records take, with all their values.
+func (p Packed) DecodedBytes() int { return p.section.rawBytes() + int(p.apartBytes) }
 
-// Records decodes the block into new memory or, if scratch is not nil, into that,
-// which can be used again once the records are done with. A large previous value is
-// loaded only if the chunk stores it.
+// Records returns all the records of a block that came with its whole chunk. It decodes into new memory or, if scratch
+// is not nil, into that, which can be used again once the records are done with. Each entry has memory of its own.
+// A large previous value is loaded only if the chunk stores it.
 func (p Packed) Records(scratch *Scratch) ([]entry.Record, error) {
 	if scratch == nil {
 		scratch = new(Scratch)
 	}
-	return p.decode(scratch, false)
+	return p.decode(scratch, func() ([]entry.Record, error) { return scratch.decoder.Whole(scratch.raw, p.values) })
 }
 
-func (p Packed) decode(s *Scratch, ownEntries bool) (records []entry.Record, err error) {
-	if s.raw, err = p.section.unpack(s.raw); err == nil {
-		records, err = s.decodeRecords(ownEntries)
+// Wanted returns the records that q wants, of a block that was fetched for it. They are good
+// until scratch is used again, or the block released. Their entries may have no Bytes.
+func (p Packed) Wanted(q chunk.Query, scratch *Scratch) ([]entry.Record, error) {
+	return p.decode(scratch, func() ([]entry.Record, error) {
+		return scratch.decoder.Wanted(scratch.raw, q.Within(p.After+1, p.Last), p.values)
+	})
+}
+
+// summaries is Wanted for all the records, and none of the values that are apart.
+func (p Packed) summaries(scratch *Scratch) ([]entry.Record, error) {
+	return p.decode(scratch, func() ([]entry.Record, error) { return scratch.decoder.Summaries(scratch.raw) })
+}
+
+func (p Packed) decode(s *Scratch, decode func() ([]entry.Record, error)) (records []entry.Record, err error) {
+	if err = s.open(p.section); err == nil {
+		records, err = decode()
 	}
 	if err != nil {
 		return nil, &DamageError{objname.Chunk(p.Chunk), err}
 	}
 	return records, nil
 }
+
+// Release says that all the blocks which came together with p are done with. It only saves garbage.
+func (p Packed) Release() { p.values.Release() }

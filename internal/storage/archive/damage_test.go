@@ -659,13 +659,6 @@ func TestUnknownVersionIsRefusedAndNotTakenForDamage(t *testing.T) {
 // The other decoders see only what has passed a checksum, which a fuzzer cannot
 // make, so they are fed directly.
 
-func FuzzBlock(f *testing.F) {
-	for _, r := range Busy(f).Records[50:60] {
-		f.Add(AppendRecord(nil, r))
-	}
-	f.Fuzz(func(_ *testing.T, raw []byte) { DecodeRecords(raw) })
-}
-
 func FuzzTables(f *testing.F) {
 	l := Busy(f)
 	FeedTables(f, l.Archive, l.Latest.Index, l.Records[:20])

@@ -16,7 +16,6 @@ func (a *Archive) SetBucket(b bucket.Bucket) { a.bucket = b }
 func (a *Archive) ForgetTables()             { a.tables = newLRU[string, *table](a.opts.tablesBytes()) }
 func (a *Archive) Harm() damageSet           { return a.damage.harm }
 func (k *Maintainer) Policy() Policy         { return k.policy }
-func DecodeRecords(raw []byte)               { _, _ = (&Scratch{raw: raw}).decodeRecords(true) }
 
 func (a *Archive) IndexTable(ctx context.Context, x head.Index) (*table, error) {
 	return a.table(ctx, source{index: x})
@@ -71,7 +70,6 @@ func (w *snapshotWriter) Write(ctx context.Context, bytes int64) (done bool, err
 type DamageSet = damageSet
 type KeyList = keyList
 
-var AppendRecord = appendRecord
 var AppendSection = appendSection
 var KeysOf = keysOf
 var MergeKeys = mergeKeys

@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sort"
 
-	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -48,54 +47,6 @@ func (a *Archive) AllChunks(ctx context.Context, m head.Manifest) ([]head.Chunk,
 	return a.chunks(ctx, m, everything)
 }
 
-// Blocks returns the blocks that hold the given ascending revisions, in order,
-// each once.
-func (a *Archive) Blocks(ctx context.Context, m head.Manifest, revisions []int64) ([]Block, error) {
-	if len(revisions) == 0 {
-		return nil, nil
-	}
-	if err := checkRetained(m, revisions[0], revisions[len(revisions)-1]); err != nil {
-		return nil, err
-	}
-	if inPrelude(m, revisions[0]) {
-		first, err := a.Blocks(ctx, lastOfPrelude(m), revisions[:1])
-		if err != nil {
-			return nil, err
-		}
-		rest, err := a.Blocks(ctx, m, revisions[1:])
-		return append(first, rest...), err
-	}
-	sources, err := a.sources(ctx, m, func(after, last entry.Position) bool {
-		i, _ := slices.BinarySearch(revisions, after.Revision+1)
-		return i < len(revisions) && revisions[i] <= last.Revision
-	})
-	if err != nil {
-		return nil, err
-	}
-	tables, err := collect(ctx, a, sources, a.table)
-	if err != nil {
-		return nil, err
-	}
-	var blocks []Block
-	for _, revision := range revisions {
-		if len(blocks) > 0 && revision <= blocks[len(blocks)-1].Last {
-			continue
-		}
-		for revision > tables[0].chunks[len(tables[0].chunks)-1].Last.Revision {
-			tables, sources = tables[1:], sources[1:]
-		}
-		chunks := tables[0].chunks
-		l := &chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Revision >= revision })]
-		if err := l.check(); err != nil {
-			return nil, err
-		}
-		b := l.block(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].revision >= revision }))
-		b.Chunk.Inline = sources[0].chunk.Inline // which no table knows
-		blocks = append(blocks, b)
-	}
-	return blocks, nil
-}
-
 // FetchChunk returns all of a chunk's blocks, by one request at most.
 func (a *Archive) FetchChunk(ctx context.Context, c head.Chunk) ([]Packed, error) {
 	sections, err := a.fetchCached(ctx, chunkObject(c), 0, c.Bytes-trailerBytes)
@@ -118,48 +69,42 @@ func (a *Archive) DownloadChunk(ctx context.Context, c head.Chunk, buffer []byte
 // CacheBytes returns how much the disk cache may hold.
 func (a *Archive) CacheBytes() int64 { return a.opts.CacheBytes }
 
+// packedBlocks takes all of c's sections.
 func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, error) {
-	t, err := source{chunk: c}.decodeTable(sections[max(0, len(sections)-footerSections):])
-	if err == nil && (len(t.chunks[0].blocks) == 0 || len(t.chunks[0].blocks) > len(sections)-footerSections) {
-		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
-	}
+	body := sections[:max(0, len(sections)-footerSections)]
+	t, err := source{chunk: c}.decodeTable(sections[len(body):])
 	if err != nil {
 		return nil, a.damaged(objname.Chunk(c), err)
 	}
-	packed := make([]Packed, len(t.chunks[0].blocks))
-	for i := range packed {
-		packed[i] = Packed{t.chunks[0].block(i), sections[i]}
-	}
-	return packed, nil
+	l := t.chunks[0]
+	l.Chunk = c // which may be inline
+	return a.assemble(&l, []extent{{}}, [][]section{body}, func(Block) bool { return true })
 }
 
-// FetchBlock returns one block, by one request at most.
-func (a *Archive) FetchBlock(ctx context.Context, b Block) (Packed, error) {
-	o := chunkObject(b.Chunk)
-	if sections := a.cached(extent{o.name, 0, b.Chunk.Bytes - trailerBytes}, extent{o.name, b.Offset, b.Bytes}); sections != nil {
-		return Packed{b, sections[0]}, nil
+// RecordsAt passes yield the records that took the given ascending revisions, with the values of some keys.
+// It must not keep them.
+func (a *Archive) RecordsAt(ctx context.Context, m head.Manifest, revisions []int64, keys entry.KeyRange, yield func(entry.Record)) error {
+	picks := make([]chunk.Pick, len(revisions))
+	for i, revision := range revisions {
+		picks[i] = chunk.Pick{Revision: revision, Keys: keys}
 	}
-	sections, err := a.fetchCached(ctx, o, b.Offset, b.Bytes)
-	if err != nil {
-		return Packed{}, err
-	}
-	return Packed{b, sections[0]}, nil
-}
-
-// RecordsAt passes yield the records that took the given ascending revisions.
-func (a *Archive) RecordsAt(ctx context.Context, m head.Manifest, revisions []int64, yield func(entry.Record)) error {
-	blocks, err := a.Blocks(ctx, m, revisions)
+	q := chunk.Picking(picks...)
+	excerpts, err := a.Excerpts(ctx, m, q)
 	if err != nil {
 		return err
 	}
-	return pipeline(ctx, a, blocks, func(b Block) int64 { return b.Bytes }, a.FetchBlock, func(p Packed) error {
-		records, err := p.Records(nil)
-		for _, r := range records {
-			if _, wanted := slices.BinarySearch(revisions, r.Revision); wanted && len(r.Changes) > 0 {
+	var scratch Scratch
+	return pipeline(ctx, a, excerpts, Excerpt.Bytes, a.FetchExcerpt, func(blocks []Packed) error {
+		for _, b := range blocks {
+			records, err := b.Wanted(q, &scratch)
+			if err != nil {
+				return err
+			}
+			for _, r := range records {
 				yield(r)
 			}
 		}
-		return err
+		return nil
 	})
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -97,7 +98,8 @@ func TestCachedChunkServesItsBlocks(t *testing.T) {
 	l.Opts.CacheDir, l.Opts.CacheBytes = t.TempDir(), 1<<30
 	a := l.Reader()
 	for _, p := range Must(a.FetchChunk(l.Ctx, l.Latest.Chunks[0])) {
-		if requests := l.Bucket.Count(func() { Must(a.FetchBlock(l.Ctx, p.Block)) }); len(requests) > 0 {
+		x := Must(a.Excerpts(l.Ctx, l.Latest.Manifest, chunk.Picking(chunk.Pick{Revision: p.Last})))
+		if requests := l.Bucket.Count(func() { Must(a.FetchExcerpt(l.Ctx, x[0])) }); len(requests) > 0 {
 			t.Errorf("made %v", requests)
 		}
 	}
@@ -208,16 +210,16 @@ func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 func TestKeysThatCompressWellAreBudgetedByTheirLength(t *testing.T) {
 	const keyBytes, chunks, transferBytes = 100_000, 100, 1 << 20
 	l := NewLeader(t, Options{TransferBytes: transferBytes}, Policy{IndexChunks: 1, SnapshotBytes: 1 << 30})
-	var revisions []int64
+	var picks []chunk.Pick
 	for i := range chunks {
 		l.Do(store.Put(&pb.PutRequest{Key: append(Key(i), make([]byte, keyBytes)...)}))
 		l.Flush()
-		revisions = append(revisions, l.Latest.Tip.Revision)
+		picks = append(picks, chunk.Pick{Revision: l.Latest.Tip.Revision})
 	}
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	Must(l.Reader().Blocks(l.Ctx, l.Latest.Manifest, revisions))
+	Must(l.Reader().Excerpts(l.Ctx, l.Latest.Manifest, chunk.Picking(picks...)))
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > chunks*keyBytes/4 {
 		t.Errorf("finding the blocks took %d bytes", after.TotalAlloc-before.TotalAlloc)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // A Kind says what a change did to its key.
@@ -52,7 +53,7 @@ type keyWriter struct {
 }
 
 func (w *keyWriter) add(key []byte, changes []Change) {
-	shared := sharedBytes(key, w.key)
+	shared := chunk.SharedBytes(key, w.key)
 	w.key = append(w.key[:shared], key[shared:]...)
 	w.list = binary.AppendUvarint(w.list, uint64(shared))
 	w.list = codec.AppendBytes(w.list, key[shared:])

@@ -171,7 +171,7 @@ func (r *restorer) readRun(ctx context.Context, c queuedChunk, after entry.Index
 	var scratch Scratch
 	decode := func(b Packed) ([]entry.Record, error) {
 		maybeYield(len(scratch.raw))
-		return b.Records(&scratch)
+		return b.summaries(&scratch)
 	}
 	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) { add(record.Entry) })
 	return x, err
@@ -180,7 +180,11 @@ func (r *restorer) readRun(ctx context.Context, c queuedChunk, after entry.Index
 // walkSummaries is walkChunk for c's summaries. yield must not keep the entries.
 func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*entry.Entry)) error {
 	at := c.After
-	err := decodeSummaries(sections, func(e *entry.Entry) error {
+	decode := decodeSummaries
+	if c.Apart {
+		decode = decodeRecordsOnly
+	}
+	err := decode(sections, func(e *entry.Entry) error {
 		if !e.Follows(at) {
 			return errDiverged
 		}
@@ -213,6 +217,26 @@ func decodeSummaries(sections []section, yield func(*entry.Entry) error) (err er
 			}
 		}
 		maybeYield(len(raw))
+	}
+	return nil
+}
+
+// decodeRecordsOnly is decodeSummaries for blocks of records.
+func decodeRecordsOnly(sections []section, yield func(*entry.Entry) error) error {
+	var scratch Scratch
+	unpacked := 0 // since the last yield
+	for _, s := range sections {
+		records, err := Packed{section: s}.summaries(&scratch)
+		for i := 0; err == nil && i < len(records); i++ {
+			err = yield(records[i].Entry)
+		}
+		if err != nil {
+			return err
+		}
+		if unpacked += len(scratch.raw); unpacked >= defaultBlockBytes {
+			maybeYield(unpacked)
+			unpacked = 0
+		}
 	}
 	return nil
 }
@@ -269,7 +293,7 @@ func chunkBytes(c head.Chunk) int64 { return c.Bytes }
 // decodeChunk returns c's records. Their entries are fit for a state to keep. Only
 // the blocks tell how much memory that takes, so chunks are decoded one at a time.
 func (a *Archive) decodeChunk(c head.Chunk, blocks []Packed) (all []entry.Record, err error) {
-	decode := func(b Packed) ([]entry.Record, error) { return b.decode(new(Scratch), true) }
+	decode := func(b Packed) ([]entry.Record, error) { return b.Records(nil) }
 	if err := a.walkChunk(c, blocks, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
 		return nil, err
 	}

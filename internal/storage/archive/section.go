@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // Every immutable object is made of sections, each of which can be read, checked
@@ -42,6 +43,10 @@ const (
 	wholeBytesMax = 4 << 20
 	// pieceBytes is how much of a longer section is compressed at a time.
 	pieceBytes = defaultBlockBytes
+	// sectionSlackBytes has room for all that is around a section's contents, encrypted or not.
+	sectionSlackBytes = 128
+	// longLiteral is s2's tag for a literal whose length, less one, follows in four bytes.
+	longLiteral = 63 << 2
 )
 
 func isOwnVersion(version byte) bool { return oldestOwnVersion <= version && version <= formatVersion }
@@ -64,8 +69,8 @@ func appendSection(keys *crypt.Ring, object []byte, name string, raw []byte) []b
 
 // appendPlainSection is appendSection for bytes that would not compress. Its s2 block is one literal.
 func appendPlainSection(keys *crypt.Ring, object []byte, name string, raw []byte) []byte {
-	const longLiteral = 63 << 2 // the tag of one whose length, less one, follows in four bytes
 	start := len(object)
+	object = makeRoom(object, len(raw)+sectionSlackBytes)
 	if object = binary.AppendUvarint(beginSection(keys, object), uint64(len(raw))); len(raw) > 0 {
 		object = append(binary.LittleEndian.AppendUint32(append(object, longLiteral), uint32(len(raw)-1)), raw...)
 	}
@@ -83,13 +88,22 @@ func appendCompressed(object, raw []byte) []byte {
 	object = binary.AppendUvarint(object, uint64(len(raw)))
 	for piece := range slices.Chunk(raw, atOnce) {
 		// Pieces join up once their own lengths are cut off.
-		object = slices.Grow(object, s2.MaxEncodedLen(len(piece)))
+		object = makeRoom(object, s2.MaxEncodedLen(len(piece))+sectionSlackBytes)
 		packed := s2.Encode(object[len(object):cap(object)], piece)
 		_, n := binary.Uvarint(packed)
 		object = append(object, packed[n:]...)
 		maybeYield(len(piece))
 	}
 	return object
+}
+
+// makeRoom is slices.Grow that doubles. The runtime adds only a quarter to a large slice, and
+// so would copy an object of values that do not compress half a dozen times.
+func makeRoom(object []byte, bytes int) []byte {
+	if cap(object)-len(object) >= bytes {
+		return object
+	}
+	return append(make([]byte, 0, max(2*cap(object), len(object)+bytes)), object...)
 }
 
 // appendPacked is appendSection for a payload that is compressed already.
@@ -128,7 +142,8 @@ type packer struct {
 	name   string
 	object []byte
 	block  []byte // the next section, before compression
-	// These are for a chunk's footer.
+	// These are for a chunk.
+	values  chunk.Writer
 	changes ChangeSet
 	keys    keyList
 }
@@ -143,7 +158,7 @@ func (p *packer) endBlock() {
 }
 
 func (p *packer) bytes() int64 {
-	return int64(cap(p.object)+cap(p.block)+cap(p.keys)) + p.changes.Bytes()
+	return int64(cap(p.object)+cap(p.block)+cap(p.keys)) + p.changes.Bytes() + p.values.MemoryBytes()
 }
 
 // retire leaves p for another object. No put of this one may have failed: that
@@ -208,6 +223,16 @@ func splitSections(keys *crypt.Ring, name string, offset int64, data []byte) ([]
 func (s section) rawBytes() int {
 	n, _ := s2.DecodedLen(s)
 	return n
+}
+
+// plain returns the contents of s without a copy, if appendPlainSection made it.
+func (s section) plain() ([]byte, bool) {
+	r := codec.NewReader(s)
+	size, tag, length := r.Uvarint(), r.Byte(), r.Take(4)
+	if tag != longLiteral || r.Err() != nil || size != uint64(r.Len()) || size != uint64(binary.LittleEndian.Uint32(length))+1 {
+		return nil, false
+	}
+	return r.Take(r.Len()), true
 }
 
 // unpack decompresses s, into buf's memory if it fits.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"unsafe"
@@ -8,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -32,6 +34,7 @@ type layout struct {
 	// blocks is empty if the chunk's footer was damaged when it was indexed. The
 	// index then lacks the chunk's keys too.
 	blocks []blockEnd
+	values chunk.Directory // nil unless the chunk is Apart
 }
 
 // check returns an error if the index knows nothing of what the chunk holds.
@@ -42,13 +45,28 @@ func (l *layout) check() error {
 	return nil
 }
 
-type blockEnd struct{ revision, offset int64 }
+// A blockEnd ends a block of records.
+type blockEnd struct{ revision, offset, apartBytes int64 }
+
+// recordsAt returns where c's blocks of records begin and end.
+func recordsAt(c head.Chunk) (start, end int64) {
+	if c.Apart {
+		return c.Summary, c.Footer
+	}
+	return 0, c.Summary
+}
+
+// start returns what would end a block before the first.
+func (l *layout) start() blockEnd {
+	offset, _ := recordsAt(l.Chunk)
+	return blockEnd{revision: l.After.Revision, offset: offset}
+}
 
 // size estimates the memory that t takes.
 func (t *table) size() int64 {
 	size := len(t.earlier)*int(unsafe.Sizeof(head.Index{})) + cap(t.keys)
 	for _, l := range t.chunks {
-		size += int(unsafe.Sizeof(l)) + len(l.blocks)*int(unsafe.Sizeof(blockEnd{}))
+		size += int(unsafe.Sizeof(l)) + len(l.blocks)*int(unsafe.Sizeof(blockEnd{})) + len(l.values)
 	}
 	for _, p := range t.parts {
 		size += int(unsafe.Sizeof(p)) + len(p.firstKey)
@@ -68,29 +86,37 @@ func (t *table) chunkList() []head.Chunk {
 }
 
 func (l *layout) block(i int) Block {
-	start := blockEnd{revision: l.After.Revision}
+	start := l.start()
 	if i > 0 {
 		start = l.blocks[i-1]
 	}
 	end := l.blocks[i]
-	return Block{Chunk: l.Chunk, After: start.revision, Last: end.revision, Offset: start.offset, Bytes: end.offset - start.offset}
+	return Block{Chunk: l.Chunk, After: start.revision, Last: end.revision, Offset: start.offset, Bytes: end.offset - start.offset, apartBytes: end.apartBytes}
 }
 
-// folderedBit is stored in the number that holds Omitted, which never reaches it.
-const folderedBit = 1 << 63
+// These are stored in the numbers that hold Omitted and Summary, which never reach them.
+const folderedBit, apartBit = 1 << 63, 1 << 63
 
 // append leaves out After, which the run before supplies, and Bytes, which a
 // chunk's own footer cannot know.
 func (l *layout) append(b []byte) []byte {
-	naming := l.Omitted
+	naming, summary := l.Omitted, uint64(l.Summary)
+	if l.Apart {
+		summary |= apartBit
+	}
 	if l.Foldered {
 		naming |= folderedBit
 	}
 	b = entry.AppendPosition(b, l.Last)
-	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, l.KeysWeight, int64(naming), int64(len(l.blocks)))
+	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, int64(summary), l.Footer, l.KeysWeight, int64(naming), int64(len(l.blocks)))
 	for i := range l.blocks {
 		block := l.block(i)
-		b = appendNumbers(b, block.Last-block.After, block.Bytes)
+		if b = appendNumbers(b, block.Last-block.After, block.Bytes); l.Apart {
+			b = appendNumbers(b, block.apartBytes)
+		}
+	}
+	if l.Apart {
+		b = codec.AppendBytes(b, l.values)
 	}
 	return b
 }
@@ -109,14 +135,20 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 	}}
 	naming := r.Uvarint()
 	l.Omitted, l.Foldered = naming&^folderedBit, naming&folderedBit != 0
+	l.Summary, l.Apart = int64(uint64(l.Summary)&^apartBit), uint64(l.Summary)&apartBit != 0
 	l.blocks = make([]blockEnd, r.Count())
-	end := blockEnd{revision: after.Revision}
+	end := l.start()
 	for i := range l.blocks {
 		end.revision += int64(r.Uvarint())
-		end.offset += int64(r.Uvarint())
+		if end.offset += int64(r.Uvarint()); l.Apart {
+			end.apartBytes = int64(r.Uvarint())
+		}
 		l.blocks[i] = end
 	}
-	if len(l.blocks) > 0 && end != (blockEnd{l.Last.Revision, l.Summary}) {
+	if l.Apart {
+		l.values = bytes.Clone(r.Bytes())
+	}
+	if _, offset := recordsAt(l.Chunk); len(l.blocks) > 0 && (end.revision != l.Last.Revision || end.offset != offset) {
 		r.Fail("a chunk's blocks do not end where it does")
 	}
 	return l

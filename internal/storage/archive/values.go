@@ -13,11 +13,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // A large value is in the chunk that wrote it until the floor passes that, and in every
 // snapshot that was taken while it was live. A snapshot's tables lead from a key to a
-// block, and a chunk's from a revision. Neither lists single values, so a block is
+// block, and a chunk's from a key and a revision. Neither lists single values, so a block is
 // fetched before it is known whether a snapshot has that version of the key.
 
 // gapBytesMax is how much of no use one request takes in, to save another.
@@ -95,6 +96,9 @@ type search struct {
 type want struct {
 	i        int
 	revision int64
+	// If the value is apart, block is its place among those of its chunk.
+	block int32
+	apart bool
 }
 
 // A wantedBlock is a block, or a run of them, and the values that it should have.
@@ -126,7 +130,7 @@ func (a *Archive) newSearch(kvs []*entry.KeyValue, yield func(int, []byte)) *sea
 func (s *search) missing(from, to int64) (wants []want) {
 	for i, kv := range s.kvs {
 		if !s.done[i] && from <= kv.ModRevision && kv.ModRevision <= to {
-			wants = append(wants, want{i, kv.ModRevision})
+			wants = append(wants, want{i: i, revision: kv.ModRevision})
 		}
 	}
 	return wants
@@ -188,35 +192,81 @@ func (s *search) inChunks(ctx context.Context, m head.Manifest, wants []want) er
 		i := sort.Search(len(wants), func(i int) bool { return wants[i].revision > after.Revision })
 		return i < len(wants) && wants[i].revision <= last.Revision
 	}
-	layouts, err := s.layouts(ctx, m, holdsAny)
+	layouts, err := s.layouts(ctx, m, holdsAny, nil)
 	if IsDamage(err) {
 		s.opts.Logger.Error("doing without a damaged index", "error", err)
 		if m, err = s.withoutIndexes(ctx, m, m.Floor.Index); err == nil {
-			layouts, err = s.layouts(ctx, m, holdsAny)
+			layouts, err = s.layouts(ctx, m, holdsAny, nil)
 		}
 	}
 	if err != nil {
 		return s.tolerate(err)
 	}
-	var spans []span
+	var apart, inRecords []span
 	divide(wants, len(layouts), func(w want, i int) bool { return w.revision <= layouts[i].After.Revision }, func(i int, wants []want) {
-		l, o := &layouts[i], chunkObject(layouts[i].Chunk)
-		divide(wants, len(l.blocks), func(w want, i int) bool { return w.revision <= l.block(i).After }, func(i int, wants []want) {
-			b := l.block(i)
-			spans = s.addBlock(spans, o, wantedBlock{b.Offset, b.Bytes, wants})
-		})
+		l := &layouts[i]
+		if l.Apart {
+			isApart := func(w want) bool { return chunk.IsApart(s.kvs[w.i].Value) }
+			apart = s.addValueBlocks(apart, l, slices.DeleteFunc(slices.Clone(wants), func(w want) bool { return !isApart(w) }))
+			wants = slices.DeleteFunc(slices.Clone(wants), isApart)
+		}
+		inRecords = s.addRecordBlocks(inRecords, l, wants)
 	})
-	return s.readSpans(ctx, spans, s.pickFromChunk)
+	// Both kinds go side by side, and a block's first want tells which it is.
+	pick := func(block *Scratch, wants []want) error {
+		if wants[0].apart {
+			return s.pickFromValues(block, wants)
+		}
+		return s.pickFromRecords(block, wants)
+	}
+	return s.readSpans(ctx, append(apart, inRecords...), pick)
 }
 
-// layouts returns those of the chunks that pick picks, oldest first. One whose footer is damaged
-// may have sound blocks, and is taken for a single block. So only an index's damage is an error.
-func (a *Archive) layouts(ctx context.Context, m head.Manifest, pick filter) (layouts []layout, err error) {
+// addRecordBlocks adds those of l that have the wants, which are in the order of the log.
+// A chunk whose footer is damaged may have sound blocks, and is taken for a single one.
+func (s *search) addRecordBlocks(spans []span, l *layout, wants []want) []span {
+	o := chunkObject(l.Chunk)
+	if start, end := recordsAt(l.Chunk); len(l.blocks) == 0 && len(wants) > 0 {
+		return s.addBlock(spans, o, wantedBlock{start, end - start, wants})
+	}
+	divide(wants, len(l.blocks), func(w want, i int) bool { return w.revision <= l.block(i).After }, func(i int, wants []want) {
+		b := l.block(i)
+		spans = s.addBlock(spans, o, wantedBlock{b.Offset, b.Bytes, wants})
+	})
+	return spans
+}
+
+// addValueBlocks is addRecordBlocks for values that are apart. It reorders the wants.
+func (s *search) addValueBlocks(spans []span, l *layout, wants []want) []span {
+	if len(wants) == 0 {
+		return spans
+	}
+	places, err := l.values.Places(l.Summary)
+	if err != nil {
+		places = chunk.Places{{Bytes: l.Summary}}
+	}
+	for i, w := range wants {
+		wants[i].apart, wants[i].block = true, int32(places.Of(s.kvs[w.i].Key, w.revision))
+	}
+	slices.SortFunc(wants, func(x, y want) int { return cmp.Compare(x.block, y.block) })
+	o := chunkObject(l.Chunk)
+	divide(wants, len(places), func(w want, i int) bool { return int(w.block) < i }, func(i int, wants []want) {
+		spans = s.addBlock(spans, o, wantedBlock{places[i].Offset, places[i].Bytes, wants})
+	})
+	return spans
+}
+
+// layouts returns those of the chunks that pick picks, oldest first. One whose footer is damaged has no blocks,
+// and so may one that needsFooter, if that is not nil, turns down. Only an index's damage is an error.
+func (a *Archive) layouts(ctx context.Context, m head.Manifest, pick filter, needsFooter func(head.Chunk) bool) (layouts []layout, err error) {
 	sources, err := a.sources(ctx, m, pick)
 	if err != nil {
 		return nil, err
 	}
 	err = pipeline(ctx, a, sources, nil, func(ctx context.Context, s source) ([]layout, error) {
+		if !s.isIndex() && needsFooter != nil && !needsFooter(s.chunk) {
+			return []layout{{Chunk: s.chunk}}, nil
+		}
 		t, err := a.table(ctx, s)
 		switch {
 		case !s.isIndex() && IsDamage(err):
@@ -224,27 +274,38 @@ func (a *Archive) layouts(ctx context.Context, m head.Manifest, pick filter) (la
 		case err != nil:
 			return nil, err
 		case !s.isIndex():
-			return []layout{{s.chunk, t.chunks[0].blocks}}, nil // which may be inline
+			return []layout{{s.chunk, t.chunks[0].blocks, t.chunks[0].values}}, nil // which may be inline
 		}
 		return t.chunks, nil
 	}, func(listed []layout) error {
 		for _, l := range listed {
-			if !pick(l.After, l.Last) {
-				continue
+			if pick(l.After, l.Last) {
+				layouts = append(layouts, l)
 			}
-			if len(l.blocks) == 0 {
-				l.blocks = []blockEnd{{l.Last.Revision, l.Summary}}
-			}
-			layouts = append(layouts, l)
 		}
 		return nil
 	})
 	return layouts, err
 }
 
-// pickFromChunk relies on an entry's values being checked as it is decoded.
-func (s *search) pickFromChunk(block *Scratch, wants []want) error {
-	records, err := block.decodeRecords(false)
+func (s *search) pickFromValues(block *Scratch, wants []want) error {
+	values := chunk.NewValues(block.raw)
+	defer values.Release()
+	for _, w := range wants {
+		if kv := s.kvs[w.i]; values.Has(kv) {
+			value, err := values.Stored(kv)
+			if err != nil {
+				return err
+			}
+			s.deliver(w, value)
+		}
+	}
+	return nil
+}
+
+// pickFromRecords relies on an entry's values being checked as it is decoded.
+func (s *search) pickFromRecords(block *Scratch, wants []want) error {
+	records, err := block.decoder.Summaries(block.raw)
 	if err != nil {
 		return err
 	}
@@ -278,7 +339,7 @@ func (s *search) readSpans(ctx context.Context, spans []span, pick func(*Scratch
 				blocks = blocks[1:]
 			}
 			if offset >= blocks[0].offset {
-				if scratch.raw, err = packed.unpack(scratch.raw); err == nil {
+				if err = scratch.open(packed); err == nil {
 					err = pick(scratch, blocks[0].wants)
 				}
 				if err != nil {

@@ -22,13 +22,13 @@ type arena struct {
 }
 
 func (h *History) newArena(fetches []fetch) *arena {
-	var largest int64
+	var largest, total int64
 	for _, f := range fetches {
 		if f.buffered {
-			largest = max(largest, f.bytes)
+			largest, total = max(largest, f.Bytes()), total+f.Bytes()
 		}
 	}
-	return &arena{slabBytes: min(max(h.options.ownBytes(slabBytesMin), 2*largest), totalBytes(fetches)), mapped: &h.mapped}
+	return &arena{slabBytes: min(max(h.options.ownBytes(slabBytesMin), 2*largest), total), mapped: &h.mapped}
 }
 
 // MappedBytes returns the memory that readers hold outside Go's heap.

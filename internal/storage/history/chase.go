@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // chaseFactor is how many times as far behind as the oldest recent record a reader may be, and have records kept for it.
@@ -45,14 +46,14 @@ func (c *Chase) Recent(from int64) (records []entry.Record, inMemory bool) {
 }
 
 // Scan is History.Scan, but may go on into records that are still recent.
-func (c *Chase) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
+func (c *Chase) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit Visitor) (through int64, err error) {
 	h := c.history
 	m, inMemory := h.bounds()
 	if through = inMemory - 1; c.missed {
 		through = max(through, min(max(m.Tip.Revision, h.archive.SpilledRevision()), h.Current().Revision()))
 	}
-	stopped, last := false, through
-	err = h.scanThrough(ctx, from, last, func(records []entry.Record) func() bool {
+	stopped := false
+	err = ignoreStop(h.query(ctx, chunk.Query{From: from, Through: through, Keys: keys}, func(records []entry.Record) func() bool {
 		next := records[len(records)-1].Revision + 1
 		inOrder := visit(records)
 		return func() bool {
@@ -64,7 +65,7 @@ func (c *Chase) Scan(ctx context.Context, from int64, visit Visitor) (through in
 			}
 			return !stopped
 		}
-	})
+	}))
 	c.missed = c.missed || err == nil && !stopped
 	return through, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
@@ -84,6 +85,7 @@ func TestEveryRetainedRevisionReadsAsItWasWhateverTheBudgets(t *testing.T) {
 				r := rand.New(rand.NewPCG(seed, 0))
 				n := historytest.Start(t, historytest.Options{
 					RecentBytes: 1 << (8 + r.IntN(14)), BlockBytes: 1 << (6 + r.IntN(8)), IndexBytes: [...]int64{0, 0, 1, 2 << 10}[seed%4],
+					LongValues: seed%3 == 2, WholeChunks: seed%6 == 2,
 				})
 				var compacted int64 = 1
 				for range 1000 {
@@ -332,7 +334,7 @@ func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {
 		for round := range int64(100) {
 			want = append(want, 2+10*round)
 		}
-		if !ok || !slices.Equal(s.Revisions, want) || s.Through != n.Revision() {
+		if !ok || !slices.EqualFunc(s.Query.Picks, want, func(p chunk.Pick, revision int64) bool { return p.Revision == revision }) || s.Through != n.Revision() {
 			t.Fatalf("selected %v (%v)", s, ok)
 		}
 	})
@@ -357,7 +359,7 @@ func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
 		n.Bucket.Disturb(func() error { time.Sleep(time.Second); return nil })
 		n.Bucket.BytesRead.Store(0)
 		var visited int64
-		_, err := n.History.Scan(t.Context(), first, func(records []entry.Record) func() bool {
+		_, err := n.History.Scan(t.Context(), first, nil, func(records []entry.Record) func() bool {
 			return func() bool {
 				if r := records[0]; r.Revision != first+visited || !bytes.Equal(r.Changes[0].Value.Bytes(), noise[visited:][:valueBytes]) {
 					t.Fatalf("record %d is wrong", visited)

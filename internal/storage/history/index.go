@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 const (
@@ -172,14 +172,14 @@ func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[keyEntry] {
 
 // A Selection is the few revisions, up to Through, that changed certain keys.
 type Selection struct {
-	Revisions []int64 // ascending
-	Through   int64
+	Query   chunk.Query
+	Through int64
 }
 
 // Select finds the revisions, from from on, that changed a key in ranges. It
 // reports false if there are more than limit, or the index cannot tell before
 // ctx ends.
-func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int64, limit int) (Selection, bool) {
+func (h *History) Select(ctx context.Context, ranges chunk.Ranges, from int64, limit int) (Selection, bool) {
 	if h.extendIndex(ctx) != nil {
 		return Selection{}, false
 	}
@@ -189,21 +189,20 @@ func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int6
 	if from < x.from {
 		return Selection{}, false
 	}
-	s := Selection{Through: x.through}
+	s, picks := Selection{Through: x.through}, []chunk.Pick(nil)
 	for _, r := range ranges {
 		for k := range x.changed(r, from) {
 			for m := range k.all() {
 				if m.revision >= from && m.revision <= s.Through {
-					s.Revisions = append(s.Revisions, m.revision)
+					picks = append(picks, chunk.Pick{Revision: m.revision, Keys: r})
 				}
 			}
-			if len(s.Revisions) > limit {
+			if len(picks) > limit {
 				return Selection{}, false
 			}
 		}
 	}
-	slices.Sort(s.Revisions)
-	s.Revisions = slices.Compact(s.Revisions)
+	s.Query = chunk.Picking(picks...)
 	return s, true
 }
 

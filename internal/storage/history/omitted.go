@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 const (
@@ -32,11 +33,11 @@ type Lookahead struct {
 // heldValues are some that the cache had no room for. They are immutable.
 type heldValues struct{ byID map[entry.ValueID][]byte }
 
-// CacheOmitted fetches the previous values that the chunks omit from revision from on. A leader whose own cache was cold
+// CacheOmitted fetches the previous values of some keys that the chunks omit from revision from on. A leader whose own cache was cold
 // omits nearly all. They lie all over the bucket, so a replay that fetched them as it came to them would read each block
 // dozens of times. It reports no failure: whoever needs a value will ask for it again.
 // It closes the replay's last Lookahead, which may be nil, and the caller must close the next.
-func (h *History) CacheOmitted(ctx context.Context, from int64, last *Lookahead) *Lookahead {
+func (h *History) CacheOmitted(ctx context.Context, from int64, keys chunk.Ranges, last *Lookahead) *Lookahead {
 	last.Close()
 	l, bytesMax := &Lookahead{history: h, release: h.Retain()}, int64(omittedBytesMax)
 	wasFull := last != nil && last.full
@@ -48,14 +49,14 @@ func (h *History) CacheOmitted(ctx context.Context, from int64, last *Lookahead)
 		bytes   int64
 	)
 	neededAt := map[*entry.KeyValue]int64{}
-	_, _ = h.Scan(ctx, from, func(records []entry.Record) func() bool {
+	_, _ = h.Scan(ctx, from, keys, func(records []entry.Record) func() bool {
 		return func() bool {
 			for _, r := range records {
 				if l.Through = r.Revision; !r.StoresPrevious() {
 					continue
 				}
 				for _, kv := range r.Previous {
-					if kv.NeedsLoading() {
+					if kv.NeedsLoading() && keys.Contains(kv.Key) {
 						kv = kv.Clone()
 						omitted, bytes, neededAt[kv] = append(omitted, kv), bytes+int64(kv.Value.Len()), r.Revision
 					}

@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 const (
@@ -478,30 +479,36 @@ func (b *batch) flush() {
 	b.held = b.held[:0]
 }
 
-// revisions returns those that replaced the missing versions, in order.
-func (b *batch) revisions() []int64 {
-	revisions := make([]int64, 0, len(b.missing))
+func (v missingVersion) pick() chunk.Pick {
+	return chunk.Pick{Revision: v.replacedAt, Keys: entry.RangeOf([]byte(v.key), nil)}
+}
+
+// query returns the one for the records that replaced the missing versions, and some more.
+func (b *batch) query(more ...missingVersion) chunk.Query {
+	picks := make([]chunk.Pick, 0, len(b.missing)+len(more))
 	for version := range b.missing {
-		revisions = append(revisions, version.replacedAt)
+		picks = append(picks, version.pick())
 	}
-	slices.Sort(revisions)
-	return slices.Compact(revisions)
+	for _, version := range more {
+		picks = append(picks, version.pick())
+	}
+	return chunk.Picking(picks...)
 }
 
 func (b *batch) fetch() error {
 	// Each reader of the bucket has buffers of its own, so readers take turns.
-	h, revisions := b.view.history, b.revisions()
+	h := b.view.history
 	_, inMemory := h.bounds()
-	if blocks, _ := slices.BinarySearch(revisions, inMemory); blocks > 0 {
-		bytes := min(int64(blocks)*blockReadBytes, readerBytesMax)
-		done, err := h.awaitTurn(b.view.ctx, h.pastReaders, bytes, revisions[0])
+	if stored := b.query().Within(0, inMemory-1); !stored.Empty() {
+		bytes := min(int64(len(stored.Picks))*blockReadBytes, readerBytesMax)
+		done, err := h.awaitTurn(b.view.ctx, h.pastReaders, bytes, stored.From)
 		if err != nil {
 			return err
 		}
 		defer done()
 	}
 	b.prefetch()
-	err := h.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {
+	err := h.Fetch(b.view.ctx, b.query(), inOrderVisitor(func(records []entry.Record) {
 		for version, kv := range replaced(records) {
 			b.fill(version, kv)
 		}

@@ -2,19 +2,17 @@ package history
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // A list goes through the keys in order, but the bucket has their old versions in
-// the order in which they were replaced. So every page of a list of the past needs
-// blocks from all over the same chunks. To read those only a few times, a list that
+// the chunks that replaced them. So every page of a list of the past needs a round
+// of requests to the same chunks, and the same records of those. To read those only a few times, a list that
 // has to go to the bucket also fetches the versions of the keys that come next, and
 // leaves them in memory for its later pages.
 //
@@ -34,9 +32,6 @@ const (
 	// On a slower link it is given up after prefetchTimeout, or after half of the time
 	// that the request has left. The versions that have arrived are kept.
 	prefetchTimeout = 3 * time.Second
-	// A chunk is downloaded whole if one part in wholeChunkShare of it is wanted. A
-	// request takes S3 as long as several megabytes do, and a block is far smaller.
-	wholeChunkShare = 4
 	// versionOverheadBytes is charged for a version's structure and its place in a map.
 	versionOverheadBytes = 192
 )
@@ -116,8 +111,7 @@ func (p *prefetched) expire(now time.Time) {
 func (b *batch) prefetch() {
 	h := b.view.history
 	_, inMemory := h.bounds()
-	own := slices.DeleteFunc(b.revisions(), func(revision int64) bool { return revision >= inMemory })
-	if len(own) == 0 {
+	if b.query().From >= inMemory {
 		return
 	}
 	ahead := b.versionsAhead(inMemory)
@@ -129,24 +123,20 @@ func (b *batch) prefetch() {
 	defer cancel()
 
 	for ; len(ahead) > 0; ahead = ahead[:len(ahead)/2] {
-		revisions := slices.Clone(own)
-		for _, version := range ahead {
-			revisions = append(revisions, version.replacedAt)
-		}
-		slices.Sort(revisions)
-		blocks, err := h.blocks(ctx, revisions)
+		q := b.query(ahead...).Within(0, inMemory-1)
+		q.Bulk = true
+		excerpts, err := h.excerpts(ctx, q)
 		if err != nil {
 			return
 		}
-		fetches := h.coalesce(blocks)
-		if len(fetches) > prefetchRequestsMax || totalBytes(fetches) > prefetchBytesMax {
+		if bytes, requests := totalOf(excerpts); requests > prefetchRequestsMax || bytes > prefetchBytesMax {
 			continue
 		}
 		wanted := make(map[missingVersion]bool, len(ahead))
 		for _, version := range ahead {
 			wanted[version] = true
 		}
-		_ = h.read(ctx, fetches, revisions[0], revisions[len(revisions)-1], inOrderVisitor(func(records []entry.Record) {
+		_ = h.read(ctx, h.fetchesOf(excerpts), inOrderVisitor(func(records []entry.Record) {
 			for version, kv := range replaced(records) {
 				if wanted[version] {
 					h.prefetched.put(version, kv.Clone())
@@ -181,51 +171,4 @@ func (b *batch) versionsAhead(inMemory int64) (ahead []missingVersion) {
 		}
 	}
 	return ahead
-}
-
-// coalesce returns fetches that bring the blocks, by one request for all those of a
-// chunk where that is worth its other bytes.
-func (h *History) coalesce(blocks []archive.Block) (fetches []fetch) {
-	var chunks [][]archive.Block
-	var chunkBytes int64
-	for i, b := range blocks {
-		if i == 0 || b.Chunk.Last != blocks[i-1].Chunk.Last {
-			chunks = append(chunks, nil)
-			chunkBytes += b.Chunk.Bytes
-		}
-		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], b)
-	}
-	for _, wanted := range chunks {
-		var wantedBytes int64
-		for _, b := range wanted {
-			wantedBytes += b.Bytes
-		}
-		if c := wanted[0].Chunk; len(wanted) > 1 && wantedBytes*wholeChunkShare >= c.Bytes {
-			fetches = append(fetches, h.fetchOfChunk(c, c.Last.Revision, h.tooLongToCache(chunkBytes)).only(wanted))
-			continue
-		}
-		for _, b := range wanted {
-			fetches = append(fetches, h.fetchOfBlock(b, b.Last))
-		}
-	}
-	return fetches
-}
-
-// only returns a fetch that drops all but the wanted blocks of a chunk before they are decoded.
-func (f fetch) only(wanted []archive.Block) fetch {
-	all := f.do
-	f.do = func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
-		packed, err := all(ctx, buffer)
-		return slices.DeleteFunc(packed, func(p archive.Packed) bool {
-			return !slices.ContainsFunc(wanted, func(b archive.Block) bool { return b.Offset == p.Offset })
-		}), err
-	}
-	return f
-}
-
-func totalBytes(fetches []fetch) (bytes int64) {
-	for _, f := range fetches {
-		bytes += f.bytes
-	}
-	return bytes
 }

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 const (
@@ -73,20 +73,26 @@ func gapThrough(revision int64, err error) error {
 // errStopped ends a read whose Visitor has had enough.
 var errStopped = errors.New("stopped")
 
-// Scan visits the records from revision from on that had left memory when it was
-// called, and returns the last such revision. Like Fetch, it fails with
-// store.Compacted if the bucket no longer has them, and with an
-// *archive.DamageError if it has lost them.
-func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
+// Scan visits the records from revision from on that had left memory when it was called, and returns the
+// last such revision. Only the given keys are sure to have their values, and nil stands for all. Like Fetch, it fails with
+// store.Compacted if the bucket no longer has them, and with an *archive.DamageError if it has lost them.
+func (h *History) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit Visitor) (through int64, err error) {
 	_, inMemory := h.bounds()
-	return inMemory - 1, h.scanThrough(ctx, from, inMemory-1, visit)
+	return inMemory - 1, ignoreStop(h.query(ctx, chunk.Query{From: from, Through: inMemory - 1, Keys: keys}, visit))
 }
 
-func (h *History) scanThrough(ctx context.Context, from, through int64, visit Visitor) error {
-	if from > through {
+// query visits what q wants of the bucket and the spill.
+func (h *History) query(ctx context.Context, q chunk.Query, visit Visitor) error {
+	if q.Empty() {
 		return nil
 	}
-	return ignoreStop(resuming(from, visit, func(from int64, visit Visitor) error { return h.scan(ctx, from, through, visit) }))
+	return resuming(q.From, visit, func(from int64, visit Visitor) error {
+		excerpts, err := h.excerpts(ctx, q.Within(from, q.Through))
+		if err != nil {
+			return err
+		}
+		return h.read(ctx, h.fetchesOf(excerpts), visit)
+	})
 }
 
 // resuming calls read, which visits records from a revision on. If the spill is trimmed under it,
@@ -107,104 +113,63 @@ func resuming(from int64, visit Visitor, read func(from int64, visit Visitor) er
 	}
 }
 
-func (h *History) scan(ctx context.Context, from, through int64, visit Visitor) error {
-	var chunks []head.Chunk
-	err := h.withManifests(ctx, from, through, func() { chunks = nil }, func(m head.Manifest, from, through int64) error {
-		more, err := h.archive.Chunks(ctx, m, from, through)
-		chunks = append(chunks, more...)
+func (h *History) excerpts(ctx context.Context, q chunk.Query) (excerpts []archive.Excerpt, err error) {
+	if q.Empty() {
+		return nil, nil
+	}
+	err = h.withManifests(ctx, q.From, q.Through, func() { excerpts = nil }, func(m head.Manifest, from, through int64) error {
+		more, err := h.archive.Excerpts(ctx, m, q.Within(from, through))
+		excerpts = append(excerpts, more...)
 		return err
 	})
-	if err != nil {
-		return err
+	return excerpts, err
+}
+
+// A fetch is how one reader gets an excerpt.
+type fetch struct {
+	archive.Excerpt
+	streamed bool // it goes round the disk cache
+	buffered bool // into a slab
+}
+
+func (h *History) fetchesOf(excerpts []archive.Excerpt) []fetch {
+	// A long read would only flush the disk cache, and load the log's disk.
+	bytes, _ := totalOf(excerpts)
+	long := bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
+	fetches := make([]fetch, len(excerpts))
+	for i, x := range excerpts {
+		// Readers of a few revisions often want the same ones, and share their requests.
+		streamed := long && (x.Query.Picks == nil || bytes > ownReadAheadBytes)
+		// A reader keeps its slabs to the end, so one unusual chunk must not set their size.
+		fetches[i] = fetch{x, streamed, streamed && x.Bytes() <= 2*slabBytesMin}
 	}
-	var bytes int64
-	for _, c := range chunks {
-		bytes += c.Bytes
+	return fetches
+}
+
+func totalOf(excerpts []archive.Excerpt) (bytes int64, requests int) {
+	for _, x := range excerpts {
+		bytes, requests = bytes+x.Bytes(), requests+x.Requests()
 	}
-	fetches := make([]fetch, len(chunks))
-	for i, c := range chunks {
-		fetches[i] = h.fetchOfChunk(c, through, h.tooLongToCache(bytes))
-	}
-	return h.read(ctx, fetches, from, through, visit)
+	return bytes, requests
 }
 
-// tooLongToCache reports whether a read of so many bytes would only flush the disk
-// cache, and load the log's disk.
-func (h *History) tooLongToCache(bytes int64) bool {
-	return bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
-}
-
-func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
-	// A reader keeps its slabs to the end, so one unusual chunk must not set their size.
-	buffered := streamed && c.Bytes <= 2*slabBytesMin
-	return fetch{min(c.Last.Revision, through), c.Bytes, buffered, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
-		if streamed {
-			return h.archive.DownloadChunk(ctx, c, buffer)
-		}
-		return h.archive.FetchChunk(ctx, c)
-	}}
-}
-
-func (h *History) fetchOfBlock(b archive.Block, through int64) fetch {
-	return fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
-		packed, err := h.archive.FetchBlock(ctx, b)
-		return []archive.Packed{packed}, err
-	}}
-}
-
-// Fetch visits the records of some ascending revisions, reading from the bucket
-// only the blocks that hold them.
-func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) error {
-	for len(revisions) > 0 {
-		if records, ok := h.Recent(revisions[0]); ok {
+// Fetch visits the records that q picks, reading from the bucket only the blocks that hold them and their wanted values.
+func (h *History) Fetch(ctx context.Context, q chunk.Query, visit Visitor) error {
+	for !q.Empty() {
+		if records, ok := h.Recent(q.From); ok {
 			if !visit(records[:1])() {
 				return nil
 			}
-			revisions = revisions[1:]
+			q = q.Within(q.From+1, q.Through)
 			continue
 		}
 		_, inMemory := h.bounds()
-		n, _ := slices.BinarySearch(revisions, inMemory)
-		if err := h.fetchBlocks(ctx, revisions[:n], visit); err != nil {
+		if err := h.query(ctx, q.Within(q.From, inMemory-1), visit); err != nil {
 			return ignoreStop(err)
 		}
-		revisions = revisions[n:]
+		q = q.Within(inMemory, q.Through)
 	}
 	return nil
-}
-
-// blocks returns the blocks that hold some ascending revisions.
-func (h *History) blocks(ctx context.Context, revisions []int64) (blocks []archive.Block, err error) {
-	err = h.withManifests(ctx, revisions[0], revisions[len(revisions)-1], func() { blocks = nil }, func(m head.Manifest, from, through int64) error {
-		first, _ := slices.BinarySearch(revisions, from)
-		end, _ := slices.BinarySearch(revisions, through+1)
-		more, err := h.archive.Blocks(ctx, m, revisions[first:end])
-		blocks = append(blocks, more...)
-		return err
-	})
-	return blocks, err
-}
-
-func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
-	through := revisions[len(revisions)-1]
-	visitWanted := func(records []entry.Record) func() bool {
-		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {
-			_, wanted := slices.BinarySearch(revisions, r.Revision)
-			return !wanted
-		}))
-	}
-	return resuming(revisions[0], visitWanted, func(from int64, visit Visitor) error {
-		first, _ := slices.BinarySearch(revisions, from)
-		blocks, err := h.blocks(ctx, revisions[first:])
-		if err != nil {
-			return err
-		}
-		fetches := make([]fetch, len(blocks))
-		for i, b := range blocks {
-			fetches[i] = h.fetchOfBlock(b, through)
-		}
-		return h.read(ctx, fetches, from, through, visit)
-	})
 }
 
 func ignoreStop(err error) error {
@@ -284,44 +249,40 @@ func (h *History) readHead(ctx context.Context) error {
 	return nil
 }
 
-// A fetch is one request to the bucket.
-type fetch struct {
-	last     int64 // the last revision that is wanted of it
-	bytes    int64
-	buffered bool // do can use a buffer of that size
-	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
-}
-
 // A block is one that has been downloaded. Its reader has done with the slab
 // that comes with it, if any.
 type block struct {
 	archive.Packed
-	slab []byte
+	query chunk.Query
+	slab  []byte
+	last  bool // of its excerpt
 }
 
-func (f fetch) run(ctx context.Context, buffer, slab []byte) ([]block, error) {
-	packed, err := f.do(ctx, buffer)
-	blocks := make([]block, len(packed))
-	for i, p := range packed {
-		if blocks[i].Packed = p; i == 0 {
-			blocks[i].slab = slab
-		}
+func (h *History) run(ctx context.Context, f fetch, buffer, slab []byte) (blocks []block, err error) {
+	var packed []archive.Packed
+	if f.streamed {
+		packed, err = h.archive.DownloadExcerpt(ctx, f.Excerpt, buffer)
+	} else {
+		packed, err = h.archive.FetchExcerpt(ctx, f.Excerpt)
 	}
-	return blocks, gapThrough(f.last, err)
+	for i, p := range packed {
+		blocks, slab = append(blocks, block{p, f.Query, slab, i == len(packed)-1}), nil
+	}
+	return blocks, gapThrough(f.Query.Through, err)
 }
 
 type decoded struct {
+	block
 	visit   func() bool
 	scratch *archive.Scratch
 	bytes   int
-	slab    []byte
 }
 
-// read visits the revisions from from through through that the fetches bring.
+// read visits the records that the fetches want.
 // Downloads run far ahead, since they are slow and compressed; decoding runs only
 // a little ahead. Both use their buffers again, since each collection that their
 // garbage caused would slow the writes.
-func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
+func (h *History) read(ctx context.Context, fetches []fetch, visit Visitor) error {
 	var (
 		decoding  inOrder[decoded]
 		held      int // bytes, of those
@@ -345,6 +306,9 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
 				scratches = append(scratches, d.scratch)
 			}
+			if d.last {
+				d.Release()
+			}
 			if d.slab != nil {
 				buffers.spare = append(buffers.spare, d.slab)
 			}
@@ -360,17 +324,11 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			return h.explain(ctx, err)
 		}
-		if b.Last < from || b.After >= through {
-			continue
-		}
-		// The spill's first blocks may repeat revisions of the bucket's last.
-		first := from
-		from = b.Last + 1
 		release, err := h.archive.Admit(ctx, b.Packed)
 		if err != nil {
 			return err
 		}
-		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes(), slab: b.slab}
+		d := decoded{block: b, scratch: new(archive.Scratch), bytes: b.DecodedBytes()}
 		held += d.bytes
 		if n := len(scratches); n > 0 {
 			d.scratch, scratches = scratches[n-1], scratches[:n-1]
@@ -381,14 +339,11 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			defer h.decoders.Release(1)
 			yield.Yield()
-			records, err := b.Records(d.scratch)
-			records = slices.DeleteFunc(records, func(r entry.Record) bool {
-				return len(r.Changes) == 0 || r.Revision < first || r.Revision > through
-			})
+			records, err := b.Wanted(b.query, d.scratch)
 			if len(records) > 0 {
 				d.visit = visit(records)
 			}
-			return d, gapThrough(min(b.Last, through), err)
+			return d, gapThrough(min(b.Last, b.query.Through), err)
 		})
 		// A block that had to be admitted is far more than a reader may hold, so this visits it.
 		err = drainTo(max(1, decodeAheadMax*heldMax/decodeAheadBytesMax))
@@ -414,6 +369,7 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 		var (
 			running         inOrder[[]block]
 			ahead, borrowed int64
+			requests        int
 		)
 		own := h.options.ownBytes(ownReadAheadBytes)
 		ctx, cancel := context.WithCancel(ctx)
@@ -424,15 +380,15 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 		}()
 		for done, f := range fetches {
 			for _, next := range fetches[done+running.len():] {
-				if running.len() == fetchesMax || ahead >= own+borrowed {
+				if requests >= fetchesMax || ahead >= own+borrowed {
 					break
 				}
-				ahead += next.bytes
+				ahead, requests = ahead+next.Bytes(), requests+next.Requests()
 				var buffer, slab []byte
 				if next.buffered {
-					buffer, slab = buffers.cut(next.bytes)
+					buffer, slab = buffers.cut(next.Bytes())
 				}
-				running.start(func() ([]block, error) { return next.run(ctx, buffer, slab) })
+				running.start(func() ([]block, error) { return h.run(ctx, next, buffer, slab) })
 			}
 			blocks, waited, err := running.next()
 			if err != nil {
@@ -443,7 +399,7 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 			if waited && ahead >= own+borrowed && h.readAhead.TryAcquire(more) {
 				borrowed += more
 			}
-			ahead -= f.bytes
+			ahead, requests = ahead-f.Bytes(), requests-f.Requests()
 			for _, b := range blocks {
 				if !yield(b, nil) {
 					return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
@@ -41,7 +42,7 @@ func TestHistoryIsExactWhileItIsSpilledAndDrained(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := rand.New(rand.NewPCG(seed, 0))
-				n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 10, BlockBytes: 1 << (6 + r.IntN(8)), IndexBytes: int64(seed % 2)})
+				n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 10, BlockBytes: 1 << (6 + r.IntN(8)), IndexBytes: int64(seed % 2), LongValues: seed%4 >= 2})
 				for range 600 {
 					revision := 1 + r.Int64N(n.Revision())
 					switch step := r.IntN(100); {
@@ -53,7 +54,7 @@ func TestHistoryIsExactWhileItIsSpilledAndDrained(t *testing.T) {
 						mustRead(t, n, revision, historytest.Range(r), 1+r.IntN(50))
 					case step < 25:
 						var visited []int64
-						through, err := n.History.Scan(t.Context(), revision+1, noting(&visited, func() {}))
+						through, err := n.History.Scan(t.Context(), revision+1, nil, noting(&visited, func() {}))
 						if err != nil || !slices.Equal(visited, revisionsBetween(revision+1, through)) {
 							t.Fatalf("a scan from %d through %d visited %v: %v", revision+1, through, visited, err)
 						}
@@ -95,7 +96,11 @@ func TestAFetchGoesOnFromTheBucketWhenTheSpillIsTrimmedUnderIt(t *testing.T) {
 		n := spillMany(t)
 		var visited []int64
 		want := revisionsBetween(2, 900)
-		err := n.History.Fetch(t.Context(), want, noting(&visited, func() {
+		var picks []chunk.Pick
+		for _, revision := range want {
+			picks = append(picks, chunk.Pick{Revision: revision})
+		}
+		err := n.History.Fetch(t.Context(), chunk.Picking(picks...), noting(&visited, func() {
 			if len(visited) == 1 {
 				n.Flush()
 			}

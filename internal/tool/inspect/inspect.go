@@ -139,7 +139,7 @@ func (in *Inspector) Key(ctx context.Context, key string) error {
 		return err
 	}
 	fmt.Fprintf(in.out, "%q has %d changes in the retained history, revisions %d to %d\n", key, len(revisions), m.FirstRevision(), m.Tip.Revision)
-	return in.archive.RecordsAt(ctx, m, revisions, func(r entry.Record) {
+	return in.archive.RecordsAt(ctx, m, revisions, entry.RangeOf([]byte(key), nil), func(r entry.Record) {
 		for i := range r.Changes {
 			if kv := &r.Changes[i]; string(kv.Key) == key {
 				fmt.Fprintf(in.out, "%d %s %s\n", r.Revision, timestamp(r.Wall), in.describe(kv))

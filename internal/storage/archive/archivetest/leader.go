@@ -154,7 +154,9 @@ func (l *Leader) Write() {
 		l.Do(store.Put(&pb.PutRequest{Key: Key(n), Lease: int64(1 + n%4)}))
 	default:
 		repeats := l.Random.IntN(10)
-		if repeats >= 7 {
+		if repeats == 9 {
+			repeats = 130 // which a chunk keeps apart
+		} else if repeats >= 7 {
 			repeats *= 5 // which makes it large
 		}
 		value := bytes.Repeat(fmt.Append(nil, l.Random.Uint32()), repeats)

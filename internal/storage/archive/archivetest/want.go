@@ -77,8 +77,13 @@ func (l *Leader) RetainedVersions() []*entry.KeyValue {
 }
 
 // dumpRecord returns all that a chunk keeps of r.
-func dumpRecord(r entry.Record) []byte {
-	b := bytes.Clone(r.Bytes())
+func dumpRecord(r entry.Record) []byte { return append(dumpVersions(r), r.Bytes()...) }
+
+func dumpVersions(r entry.Record) (b []byte) {
+	for i := range r.Changes {
+		kv := &r.Changes[i]
+		b = append(append(entry.AppendVersion(b, kv), kv.Key...), kv.Value.Bytes()...)
+	}
 	for _, previous := range r.Previous {
 		b = entry.AppendVersion(b, previous)
 		if previous != nil && previous.Value.Loaded() && r.StoresPrevious() {
@@ -92,6 +97,14 @@ func (l *Leader) WantRecord(got entry.Record) {
 	l.T.Helper()
 	if want := l.Records[got.Index-1]; !bytes.Equal(dumpRecord(got), dumpRecord(want)) {
 		l.T.Fatalf("got a record at %v that is not the one written", got.Position)
+	}
+}
+
+// WantVersions is WantRecord for one that may have no Bytes.
+func (l *Leader) WantVersions(got entry.Record) {
+	l.T.Helper()
+	if want := l.Records[got.Index-1]; got.Position != want.Position || !bytes.Equal(dumpVersions(got), dumpVersions(want)) {
+		l.T.Fatalf("got versions at %v that are not those written", got.Position)
 	}
 }
 
@@ -139,20 +152,20 @@ func (l *Leader) ReadHistory(a *archive.Archive, m head.Manifest, from, to int64
 	if err == nil && !reflect.DeepEqual(got, changes) {
 		l.T.Fatalf("got changes %v, want %v", got, changes)
 	}
-	return errors.Join(err, check(byBlock(l.Ctx, a, m, revisions)), check(byChunk(l.Ctx, a, m, from, to)))
+	return errors.Join(err, l.readByPicks(a, m, revisions), check(byChunk(l.Ctx, a, m, from, to)))
 }
 
-func byBlock(ctx context.Context, a *archive.Archive, m head.Manifest, revisions []int64) ([]archive.Packed, error) {
-	blocks, err := a.Blocks(ctx, m, revisions)
-	if err != nil {
-		return nil, err
-	}
-	var fetched []archive.Packed
-	err = ordered.Run(ctx, ordered.Limits{Items: a.Options().Parallelism}, blocks, nil, a.FetchBlock, func(p archive.Packed) error {
-		fetched = append(fetched, p)
-		return nil
+// readByPicks checks that picking the revisions gives their records.
+func (l *Leader) readByPicks(a *archive.Archive, m head.Manifest, revisions []int64) error {
+	var got []int64
+	err := a.RecordsAt(l.Ctx, m, revisions, entry.KeyRange{}, func(r entry.Record) {
+		got = append(got, r.Revision)
+		l.WantVersions(r)
 	})
-	return fetched, err
+	if err == nil && !slices.Equal(got, revisions) {
+		l.T.Fatalf("picked revisions %v, want %v", got, revisions)
+	}
+	return err
 }
 
 func byChunk(ctx context.Context, a *archive.Archive, m head.Manifest, from, to int64) (blocks []archive.Packed, err error) {

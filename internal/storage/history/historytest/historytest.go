@@ -45,6 +45,8 @@ type Options struct {
 	Peers  peers.Nodes
 	// LightBytes is the History's.
 	LightBytes int64
+	// LongValues has Scribble write some that a chunk keeps apart.
+	LongValues bool
 	// WholeChunks have the previous values that the cache lacks too.
 	WholeChunks bool
 	// Forgetful nodes keep nothing for States, Records and Expire, as a benchmark needs.
@@ -231,6 +233,9 @@ func (n *Node) Scribble(r *rand.Rand) {
 	value := strings.Repeat(fmt.Sprint(n.Revision()), r.IntN(20))
 	if r.IntN(4) == 0 {
 		value += strings.Repeat("large", entry.SmallValueBytesMax/4)
+	}
+	if n.options.LongValues && r.IntN(3) == 0 {
+		value += strings.Repeat("apart", entry.PackedBytesMin/4)
 	}
 	switch key := Key(r); r.IntN(10) {
 	case 0:
