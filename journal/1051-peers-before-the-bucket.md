@@ -19,3 +19,15 @@ A value from the bucket takes three rounds of requests and a block of 1 MB. With
 | If the bucket fails, the peers are asked again without a limit | They may have been slow, or have the last copy. |
 
 It costs one thing: an empty node's fill no longer reads the bucket's values, so it no longer finds damage there by the way. The leader's audit still does.
+
+## When every voter's disk is too small
+
+Peers did not help there at first. All three fill at the same write and refuse the same values. Three ways out:
+
+| option | |
+|---|---|
+| Refuse new values at random | The old ones stay on all three, so a bulk load still leaves its second half on none. |
+| A share of any size, steered by the free space | It needs a controller, beside the cleaner's. |
+| **Thirds by a hash of the value's name, from the voter's seat on** | A voter that stays full for 5 s drops to as many thirds as it held, and takes one back when that fits with a third to spare. All is covered down to a disk with room for a third. |
+
+A voter gives up no part while it has values that it cannot read from the bucket. It still reads from the bucket each value that it does not keep, to see that it is sound, as a full disk did before.

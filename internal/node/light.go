@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
 // The protocol decides whether a process is light, and Status says so. Config says only how it started.
@@ -23,6 +24,10 @@ func divideLightCache(bytes int64) (valueBytes, chunkBytes int64) { return bytes
 
 // tendRole runs in a step, before s is published.
 func (m *member) tendRole(s *protocol.Status) {
+	// While a seat is empty, each voter keeps the one that it had.
+	if i := slices.Index(s.Head.Voters, m.Protocol.Self); i >= 0 && len(s.Head.Voters) == s.Head.Replicas {
+		m.history.SetSeat(history.Seat{Index: i, Of: s.Head.Replicas})
+	}
 	if s.Light {
 		m.replica.HasRoom = m.hasDiskToVote(&s.Head)
 	} else if old := m.view.Load(); m.Protocol.Light && (old == nil || old.status.Light) {

@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func putKeys(n *historytest.Node, prefix string, keys int, value string) int64 {
@@ -96,7 +95,6 @@ func readSecondPageAfter(t *testing.T, others int, keysBytes int64) {
 }
 
 func TestAListThatMovesToAnotherNodeDoesNotWaitForTheBucketAtMostPages(t *testing.T) {
-	known.Bug(t, "N27", "pages read the bucket")
 	const keys, pages = 2000, 20
 	n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, BlockBytes: 16 << 10, ReadAheadBytes: 256 << 10, Values: values.Options{MemoryBytes: 64 << 20}})
 	revision := putKeys(n, "k", keys, strings.Repeat("o", 2000))

@@ -204,9 +204,9 @@ func (a *audit) schedule() {
 	}
 }
 
-// lacks reports whether kv is live in state, and the cache is without its value.
+// lacks reports whether kv is live in state, and the cache is without its value, or is about to drop it.
 func (h *History) lacks(state *store.State, kv *entry.KeyValue) bool {
-	return !h.options.Values.Keep(kv.ValueID()) && state.Get(kv.Key).Equal(kv)
+	return (!h.sharing.share.Load().has(kv) || !h.options.Values.Keep(kv.ValueID())) && state.Get(kv.Key).Equal(kv)
 }
 
 // clearDoubts drops the values that the cache now has, and those that are no longer live.

@@ -471,7 +471,7 @@ func (b *batch) flush() {
 			// The next page starts with the key at which this one stopped.
 			b.view.history.prefetched.put(missingVersion{string(k.kv.Key), k.replacedAt}, k.kv)
 		default:
-			b.view.readBytes.Add(versionBytes(k.kv))
+			b.view.readBytes.Add(b.view.history.aheadBytes(k.kv))
 			b.view.readKeys.Add(1)
 		}
 	}

@@ -43,7 +43,7 @@ func (h *History) WithLocalValues(ctx context.Context, kvs []*entry.KeyValue, us
 // HasEveryValue reports whether it has read all the live values from this node's cache before ctx ended. A disk
 // can rot, fail or hang, so the index proves nothing. Nor does a recent record, which will soon leave memory.
 func (h *History) HasEveryValue(ctx context.Context) bool {
-	has := true
+	has := h.sharing.share.Load() == nil
 	var buffer []byte
 	var batch []*entry.KeyValue // of those that are not at hand
 	var bytes int

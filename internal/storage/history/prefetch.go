@@ -14,7 +14,7 @@ import (
 // the chunks that replaced them. So every page of a list of the past needs a round
 // of requests to the same chunks, and the same records of those. To read those only a few times, a list that
 // has to go to the bucket also fetches the versions of the keys that come next, and
-// leaves them in memory for its later pages.
+// leaves them in memory for its later pages. Their large values go to the cache, if that has room, so that far more fit.
 //
 // That only saves time. A version that is not prefetched, for any reason, is fetched
 // when it is needed.
@@ -37,7 +37,34 @@ const (
 )
 
 func versionBytes(kv *entry.KeyValue) int64 {
-	return int64(versionOverheadBytes + 2*len(kv.Key) + kv.Value.Len())
+	if kv.NeedsLoading() {
+		return nameBytes(kv)
+	}
+	return nameBytes(kv) + int64(kv.Value.Len())
+}
+
+func nameBytes(kv *entry.KeyValue) int64 { return int64(versionOverheadBytes + 2*len(kv.Key)) }
+
+// cachesAhead reports whether a prefetched version's value would go to the cache.
+func (h *History) cachesAhead(kv *entry.KeyValue) bool {
+	return kv.Value.Large() && h.options.Values.RoomBytes() > h.options.ReadAheadBytes
+}
+
+// aheadBytes returns the memory that a version like kv takes once it is prefetched.
+func (h *History) aheadBytes(kv *entry.KeyValue) int64 {
+	if h.cachesAhead(kv) {
+		return nameBytes(kv)
+	}
+	return versionBytes(kv)
+}
+
+// keepAhead keeps a copy of kv for a later page.
+func (h *History) keepAhead(version missingVersion, kv *entry.KeyValue) {
+	if !kv.NeedsLoading() && h.cachesAhead(kv) && h.options.Values.Put(kv.ValueID(), kv.Value.Stored()) {
+		h.prefetched.put(version, kv.Unloaded())
+	} else {
+		h.prefetched.put(version, kv.Clone())
+	}
 }
 
 // prefetched holds old versions, for all lists, until they are read.
@@ -86,6 +113,18 @@ func (p *prefetched) has(version missingVersion) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.versions[version] != nil
+}
+
+// cached returns the names of the values that the versions count on the cache for.
+func (p *prefetched) cached() (ids []entry.ValueID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, kv := range p.versions {
+		if kv.NeedsLoading() {
+			ids = append(ids, kv.ValueID())
+		}
+	}
+	return ids
 }
 
 func (p *prefetched) room() int64 {
@@ -139,7 +178,7 @@ func (b *batch) prefetch() {
 		_ = h.read(ctx, h.fetchesOf(excerpts), inOrderVisitor(func(records []entry.Record) {
 			for version, kv := range replaced(records) {
 				if wanted[version] {
-					h.prefetched.put(version, kv.Clone())
+					h.keepAhead(version, kv)
 				} else {
 					b.fill(version, kv)
 				}

@@ -43,8 +43,8 @@ func (v replacedValue) isIn(revisions []int64) bool {
 }
 
 // keepReplaced protects the views' values from a sweep, and forgets the values that no view has.
-// A cache that has no room keeps only those of the views that are being read.
-func (h *History) keepReplaced(marking *values.Marking) {
+// A cache that is short of room keeps only those of the views that are being read.
+func (h *History) keepReplaced(marking *values.Marking, short bool) {
 	var read, idle []int64
 	h.mu.Lock()
 	for _, t := range h.tenures() {
@@ -61,7 +61,7 @@ func (h *History) keepReplaced(marking *values.Marking) {
 	slices.Sort(idle)
 
 	room := max(h.Current().Bytes()/idleShare, idleBytesMin)
-	if h.audit.refused.Load() {
+	if short {
 		room = 0
 	}
 	kept := all[:0]

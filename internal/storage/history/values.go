@@ -226,7 +226,7 @@ func (h *History) loadLocalRest(ctx context.Context, kvs []*entry.KeyValue, miss
 	onDisk := missing
 	select {
 	case <-h.options.Values.Opened():
-		onDisk = slices.DeleteFunc(slices.Clone(missing), func(i int) bool { return !h.options.Values.Keep(kvs[i].ValueID()) })
+		onDisk = slices.DeleteFunc(slices.Clone(missing), func(i int) bool { return !h.options.Values.Has(kvs[i].ValueID()) })
 	default:
 	}
 	if len(onDisk) > 0 && ctx.Err() == nil {
