@@ -71,8 +71,8 @@ Chunks lie in folders by their first index, so that the listings of a takeover d
 The backlog's files become ordinary chunks of the ordinary size. A section's checksum covers its object's name, so the uploader seals each section again under the name
 that it is given, which costs a hash and no compression. A follower that is behind is sent those files.
 
-The head need not list what it commits. When many chunks have landed, the leader puts an index of them first, and the head names that. So one put of the head
-commits any number of chunks, and only the link limits the rate. This needs no new field.
+One put of the head commits any number of chunks, so only the link limits the rate. The plan was to put an index of them first. That would have passed for proof of a rollback,
+so the head lists them, and they are folded afterwards: [1030](1030-only-the-link-limits-the-uploads.md).
 
 ## A snapshot is keys, and layers of values
 

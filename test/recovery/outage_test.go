@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"os"
@@ -146,9 +147,11 @@ func killAllInAnOutage(t *testing.T) (s *scene, keys []string) {
 	s = start(t, "--backlog-bytes", "2000000", "--recent-bytes", "50000")
 	reconnect := s.cutFromBucket()
 	keys = []string{"flushed"}
+	value := make([]byte, 200_000)
 	for i := range 200 { // more than a segment, so that the local log is trimmed
 		keys = append(keys, fmt.Sprintf("kept-%03d", i))
-		s.put(s.Nodes()[i%3], keys[i+1], strings.Repeat("x", 200_000))
+		_, _ = rand.Read(value) // or it would be packed to a few bytes
+		s.put(s.Nodes()[i%3], keys[i+1], string(value))
 	}
 	for _, n := range s.Nodes() {
 		n.Kill()
