@@ -64,8 +64,36 @@ func cutOff(ctx context.Context, s *system.System, victim int) error {
 	return errors.Join(s.Cluster.Emulator().SetClient(ctx, s.Cluster.Nodes()[victim].Name, silence), cutFromPeers(ctx, s, victim))
 }
 
-// upgrade stops every node, and starts them all with this source's build.
-func upgrade(ctx context.Context, s *system.System, _ int) error {
+// upgrade restarts the nodes with this source's build, by the steps of docs/operate/upgrade.md.
+func upgrade(ctx context.Context, s *system.System, leader int) error {
+	binary, err := cluster.Build()
+	if err != nil {
+		return err
+	}
+	old := s.Cluster.Nodes()[leader]
+	followers := s.Cluster.Others(old)
+	for i, n := range followers {
+		n.Binary = binary
+		if err := errors.Join(n.Stop(ctx), n.Start()); err != nil {
+			return err
+		}
+		if err := cluster.Await(ctx, n.Name+" to stand by", func(ctx context.Context) error {
+			if _, err := n.Get(ctx, "/readyz"); err != nil && i < len(followers)-1 && strings.Contains(err.Error(), "stands by") {
+				return nil
+			}
+			_, err := n.Get(ctx, "/serving")
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	old.Kill()
+	old.Binary = binary
+	return nil
+}
+
+// upgradeAtOnce stops every node, and starts them all with this source's build.
+func upgradeAtOnce(ctx context.Context, s *system.System, _ int) error {
 	binary, err := cluster.Build()
 	if err != nil {
 		return err
@@ -99,6 +127,7 @@ var faults = []fault{
 	{name: "kill-outage", cairnOnly: true, ifNamed: true, bucket: noBucket, strike: kill},
 	{name: "pause-outage", cairnOnly: true, ifNamed: true, bucket: noBucket, strike: pause},
 	{name: "upgrade", cairnOnly: true, ifNamed: true, strike: upgrade},
+	{name: "upgrade-at-once", cairnOnly: true, ifNamed: true, strike: upgradeAtOnce},
 	{name: "zone-loss", cairnOnly: true, wholeZone: true, strike: pause},
 	{name: "follower-kill", follower: true, strike: kill},
 	{name: "follower-pause", follower: true, strike: pause},
@@ -137,7 +166,7 @@ func failoverCommand() *cobra.Command {
 	cmd := f.command("failover", "Measure the longest gap between confirmed writes through each kind of fault", f.run)
 	f.addSystemFlags(cmd)
 	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed, paused and restarted")
-	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage; with --cairn-binary, also upgrade")
+	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage; with --cairn-binary, also upgrade and upgrade-at-once")
 	cmd.Flags().DurationVar(&f.lasting, "lasting", 3*time.Second, "how long a fault lasts, if writes have by then flowed for a second")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")

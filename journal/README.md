@@ -402,6 +402,9 @@ Each is true of the commits that it names.
 - [1040](1040-a-caretaker-for-reads.md) A takeover that stops no reads: seal, bid, dismiss
 - [1080](1080-a-head-that-a-peer-sends.md) A head that a peer sends
 - [989](989-trying-the-look-at-a-start.md) Trying the look at a start, and the bound on repeated uploads
+- [1030](1030-only-the-link-limits-the-uploads.md) Only the link limits the uploads
+- [1031](1031-catching-up-from-the-backlogs-files.md) Catching up from the backlog's files
+- [1032](1032-standing-by-for-an-upgrade.md) Standing by for an upgrade
 - [1050](1050-light-nodes.md) Light nodes
 - [1051](1051-peers-before-the-bucket.md) Peers before the bucket
 - [1052](1052-a-list-keeps-its-view.md) A list keeps its view

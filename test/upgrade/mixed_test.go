@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -127,4 +128,73 @@ func wakeTheOldLeader(t *testing.T, c *cluster.Cluster, thisBuild string) {
 		cancel()
 	}
 	requireKept(successor)
+}
+
+func TestUpgradedNodesStandByAndTakeOverFromTheLastOldOne(t *testing.T) {
+	withEachRelease(t, 3, standByAndTakeOver)
+}
+
+func standByAndTakeOver(t *testing.T, c *cluster.Cluster, thisBuild string) {
+	ctx, requireKept := clustertest.Context(t), keepWriting(t, c)
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	before, err := c.Head(ctx)
+	must(t, err)
+	first, second, release := c.Others(leader)[0], c.Others(leader)[1], leader.Binary
+	restart := func(n *cluster.Node, binary string) {
+		t.Helper()
+		must(t, n.Stop(ctx))
+		if n.Binary = binary; binary == release {
+			must(t, n.WipeDisk())
+		}
+		must(t, n.Start())
+	}
+	awaitStandby := func(n *cluster.Node) {
+		t.Helper()
+		must(t, cluster.Await(ctx, "the standby", func(ctx context.Context) error {
+			if _, err := n.Get(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), "stands by") {
+				return fmt.Errorf("it says %v", err)
+			}
+			return nil
+		}))
+	}
+
+	// The way back is open for as long as the old release leads.
+	restart(first, thisBuild)
+	awaitStandby(first)
+	restart(first, release)
+	must(t, c.AwaitReady(ctx))
+
+	restart(first, thisBuild)
+	extra, err := c.NewNode()
+	must(t, err)
+	extra.Binary = thisBuild
+	must(t, extra.Start())
+	awaitStandby(first)
+	awaitStandby(extra)
+	h, err := c.Head(ctx)
+	must(t, err)
+	must(t, cluster.Await(ctx, "it follows the bucket", func(ctx context.Context) error {
+		metrics, err := first.Get(ctx, "/metrics")
+		_, rest, _ := strings.Cut(string(metrics), "\netcd_debugging_mvcc_current_revision ")
+		var revision float64
+		if _, _ = fmt.Sscan(rest, &revision); err == nil && revision <= float64(h.Tip.Revision) {
+			err = fmt.Errorf("its state stands still at revision %v", revision)
+		}
+		return err
+	}))
+	if h, err = c.Head(ctx); err != nil || h.Epoch != before.Epoch {
+		t.Fatalf("the nodes that stand by have disturbed the leader, of epoch %d: %+v, %v", before.Epoch, h, err)
+	}
+
+	restart(second, thisBuild)
+	if strings.HasSuffix(t.Name(), "v0.2.0") { // whose leader takes no petitions
+		must(t, leader.Stop(ctx))
+	}
+	must(t, first.AwaitReady(ctx))
+	leader.Kill()
+	leader.Binary = thisBuild
+	must(t, leader.Start())
+	must(t, c.AwaitReady(ctx))
+	requireKept(leader)
 }

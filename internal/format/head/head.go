@@ -3,6 +3,7 @@
 package head
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -166,10 +167,21 @@ func (h *Head) Seals() int { return len(h.Voters) - h.Quorum + 1 }
 type Version struct {
 	Head
 	ETag string
+	// Earlier says that an earlier release stored it.
+	Earlier bool
 }
 
 // Encode returns the head's stored form.
 func (h *Head) Encode() []byte { return wrapAs(Format, h) }
+
+// IsEarlier reports whether b is a sound head of an earlier format.
+func IsEarlier(b []byte) bool {
+	if bytes.HasPrefix(b, fmt.Appendf(nil, `{"format":%d,`, Format)) {
+		return false
+	}
+	e, err := open(b)
+	return err == nil && e.Format < Format
+}
 
 // KnowsIdentities reports whether b is a sound head whose writer would have given the cluster an identity.
 func KnowsIdentities(b []byte) bool {

@@ -75,9 +75,15 @@ func (m *Machine) seekLeader() {
 	if !m.head.Spans(m.epoch) {
 		return
 	}
+	if m.standsBy() {
+		m.followBucket()
+	}
 	m.petitionLeader(v)
 	m.saveLogIfStuck(v)
 	m.planTurn(v)
+	if m.standsBy() {
+		return
+	}
 	if m.now >= v.warnAt {
 		v.warnAt = m.now + m.Lease
 		m.logger.Warn("writes are refused until there is a leader", "waiting_for", m.waitingFor())
@@ -269,6 +275,8 @@ func (m *Machine) holderRenews() bool {
 // waitingFor says what a takeover lacks, and what an operator can do about it.
 func (m *Machine) waitingFor() string {
 	switch {
+	case m.standsBy() && m.restore.reached != 0:
+		return "the nodes of the earlier release to stop; this one stands by"
 	case m.restore.needed:
 		return "this node's restore from the bucket"
 	case m.disowned():

@@ -14,7 +14,7 @@ type petition struct {
 
 // petitionLeader leaves time for two candidates first, since a winner would have to read the record of every node that had just petitioned.
 func (m *Machine) petitionLeader(v *leaderless) {
-	if m.now < max(v.since+m.commonSilence, v.petitionAt) || m.head.Holder == m.Self || m.head.Released {
+	if m.now < max(v.since+m.commonSilence, v.petitionAt) || m.head.Holder == m.Self || m.head.Released || m.standsBy() && !m.earlierLeaderIsAlone() {
 		return
 	}
 	first := v.petitionAt == 0
@@ -31,7 +31,7 @@ func (m *Machine) petitionLeader(v *leaderless) {
 
 // side returns how many nodes without a leader this one could lead, itself included.
 func (m *Machine) side() int {
-	if !m.eligible() {
+	if following := m.standsBy() && m.restore.reached != 0; !following && !m.eligible() {
 		return 0
 	}
 	count := 1

@@ -12,12 +12,13 @@ import (
 // slower than the writes. So the log goes on following the leader meanwhile. Its
 // entries are not staged, and those that the bucket holds are handed to App.Defer.
 type restore struct {
-	needed  bool
-	loading bool
-	lent    bool // a guest has yet to load what it was lent
-	retryAt MonoTime
-	from    entry.Position // a flushed tip, where the log starts if it does not reach so far
-	reached entry.Index    // by the last restore
+	needed     bool
+	loading    bool
+	lent       bool // a guest has yet to load what it was lent
+	retryAt    MonoTime
+	followedAt MonoTime       // when a node that stands by last restored
+	from       entry.Position // a flushed tip, where the log starts if it does not reach so far
+	reached    entry.Index    // by the last restore
 }
 
 func (m *Machine) maybeRestore() {
@@ -77,6 +78,7 @@ func (m *Machine) restoreFromSpill() {
 
 // rebase makes the log start at the state that was just adopted, and ends the restore.
 func (m *Machine) rebase(at entry.Position, source string) {
+	again := m.restore.reached != 0
 	m.restore.reached = at.Index
 	switch {
 	case m.log.contains(at):
@@ -90,6 +92,9 @@ func (m *Machine) rebase(at entry.Position, source string) {
 		m.restartLog(at)
 	}
 	m.restore.needed = false
+	if m.standsBy() && again {
+		return
+	}
 	m.logger.Info("restored from the "+source, "tip", at, "local_entries_after_it", m.log.items.Len())
 }
 

@@ -185,7 +185,7 @@ func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 	if err != nil {
 		return head.Version{}, err
 	}
-	return head.Version{Head: h, ETag: etag}, nil
+	return head.Version{Head: h, ETag: etag, Earlier: head.IsEarlier(data)}, nil
 }
 
 // CurrentHead is ReadHead with retries.
