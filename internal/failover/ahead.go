@@ -46,9 +46,7 @@ func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, reques
 	if conn == nil {
 		return false
 	}
-	if a.done = done; a.id != "" {
-		r.writes.Add(1)
-	}
+	a.done = done
 	if !a.call.Start(withTicket(ctx), conn, method, request, tag) {
 		a.finish(context.Canceled)
 		return false
@@ -100,7 +98,7 @@ func (a *Ahead) Response(bytesMax int) (encoded []byte, ok bool) {
 // Overloaded completes a write, and reports true, if its attempt has been refused for overload, and it would not be sent again.
 func (a *Ahead) Overloaded() bool {
 	r := a.retrier
-	if a.done == nil || r.RetryOverload || r.writes.Load() <= r.ModestWrites ||
+	if a.done == nil || r.RetryOverload || waitedItsTime(a.began) ||
 		!errors.Is(a.call.Failure(), rpctypes.ErrGRPCRequestTooManyRequests) || hasID(a.ctx) {
 		return false
 	}
@@ -140,7 +138,5 @@ func (a *Ahead) await(ctx context.Context, reply any) error {
 
 func (a *Ahead) finish(err error) {
 	a.done(balancer.DoneInfo{Err: err, BytesReceived: err == nil})
-	if a.done = nil; a.id != "" {
-		a.retrier.writes.Add(-1)
-	}
+	a.done = nil
 }

@@ -32,10 +32,9 @@ type Retrier struct {
 	// Patience is how long a call may go on failing before its caller is told. It
 	// must be well within the time for which a cluster remembers a request id.
 	Patience time.Duration
-	// RetryOverload sends a write again that the leader was too busy to take.
+	// RetryOverload sends a write again that the cluster was too busy to take. One that has
+	// only run out of its copy's time in the queue is sent again either way, if its caller has more.
 	RetryOverload bool
-	// ModestWrites does that without RetryOverload, for half the Patience, while no more writes than this are under way.
-	ModestWrites int64
 	// Unknown returns the error for a write that may have been applied.
 	Unknown func(id string, cause error) error
 	// SignsIn says that r's connections are those of etcd's client, which signs in again when a call's token has ended.
@@ -49,7 +48,6 @@ type Retrier struct {
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
-	writes                     atomic.Int64 // under way
 	lastWriteTook              atomic.Int64 // a time.Duration
 	seenWithToken, seenWithout atomic.Pointer[seenRevision]
 	accepted                   tokenSet

@@ -127,8 +127,6 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	return func(ctx context.Context, method string, request, reply any) error {
 		w := r.newWrite(method, request)
 		w.ask = r.repeating(once)
-		r.writes.Add(1)
-		defer r.writes.Add(-1)
 		began := time.Now()
 		if a := aheadOf(ctx); a != nil {
 			began = a.began
@@ -314,21 +312,24 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		w.loop.noteStrain()
 		w.loop.stay()
+		if w.outlastsCopy(ctx) {
+			w.timeout *= 2
+			return true
+		}
 		w.loop.pause = pauseMax // the refusal came at once, and so would the next
-		return w.inDoubt || r.RetryOverload || w.outlastsFlood(ctx)
+		return w.inDoubt || r.RetryOverload
 	}
 	return transient(err) || status.Code(err) == codes.DeadlineExceeded
 }
 
-// outlastsFlood reports whether to go on with a write that the leader has turned away. A node would for a modest
-// client, but a copy's time limit leaves it no room to. It stops in time for the caller to be told of a refusal.
-func (w *write) outlastsFlood(ctx context.Context) bool {
-	r, since := w.loop.retrier, w.loop.failingSince
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < w.timeout+pauseMax {
-		return false
-	}
-	return r.writes.Load() <= r.ModestWrites && (since.IsZero() || time.Since(since) < r.Patience/2)
+// outlastsCopy reports whether a write was refused only because its copy's time ran out in a queue, and its caller has more.
+func (w *write) outlastsCopy(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return waitedItsTime(w.loop.lastBegan) && (!ok || time.Until(deadline) > 2*pauseMax)
 }
+
+// waitedItsTime reports whether a copy that began then is older than any that an overloaded node refuses for want of room.
+func waitedItsTime(began time.Time) bool { return time.Since(began) > copyTimeoutMin*2/3 }
 
 // resolve returns the error for a write that is in doubt. That one copy was turned
 // down may say nothing of the others, so it asks the cluster.

@@ -31,16 +31,16 @@ func TestACopysTimeLimitGrowsThoughTheNodeIsFirstToSayThatItHasPassed(t *testing
 	})
 }
 
-func TestAWriteIsTriedThroughAFloodOnlyWhileFewAreUnderWayAndNotForEver(t *testing.T) {
-	for others, want := range []time.Duration{30 * time.Second, 0} {
+func TestARefusedWriteIsSentAgainOnlyIfItsCopyRanOutOfTimeAndNotForEver(t *testing.T) {
+	for waits, want := range map[time.Duration]time.Duration{0: 0, copyTimeoutMin * 9 / 10: time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			r, began := &Retrier{Patience: time.Minute, ModestWrites: 1}, time.Now()
-			r.writes.Store(int64(others))
+			r, began := &Retrier{Patience: time.Minute}, time.Now()
 			err := r.exactlyOnce(func(ctx context.Context, _ string, _, _ any) error {
+				time.Sleep(waits)
 				return rpctypes.ErrGRPCRequestTooManyRequests
 			})(requestid.Attach(t.Context(), store.RequestID{Since: 1}, false), pb.KV_Put_FullMethodName, new(pb.PutRequest), nil)
-			if took := time.Since(began); err != rpctypes.ErrGRPCRequestTooManyRequests || took < want || took > want+pauseMax {
-				t.Errorf("beside %d others it got %v after %v", others, err, took)
+			if took := time.Since(began); err != rpctypes.ErrGRPCRequestTooManyRequests || took < want || took > want+3*waits {
+				t.Errorf("with refusals after %v, it got %v after %v", waits, err, took)
 			}
 		})
 	}

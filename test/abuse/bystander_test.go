@@ -37,6 +37,12 @@ type report struct {
 }
 
 func TestMain(m *testing.M) {
+	if text, isModest := os.LookupEnv(modestVariable); isModest {
+		var r route
+		must(0, json.Unmarshal([]byte(text), &r))
+		r.beModest()
+		return
+	}
 	text, isBystander := os.LookupEnv(bystanderVariable)
 	if !isBystander {
 		os.Exit(m.Run())

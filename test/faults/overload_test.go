@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// A leader turns away the writes that have waited 1.5 s in its line. A crowd keeps
+// A leader turns away the writes in its line that have less than a tenth of their time left. A crowd keeps
 // the line from emptying, and stalls too short for a takeover age it on any machine.
 func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.T) {
 	const stall = 1600 * time.Millisecond
@@ -29,6 +29,7 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 			}
 			for _, address := range tr.cluster.Endpoints() {
 				tr.load.Burst(address)
+				tr.load.BurstUntil(address, time.Now().Add(stall*11/10))
 			}
 			time.Sleep(5 * time.Millisecond) // for some of those to get in line
 			leader.Pause()

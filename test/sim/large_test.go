@@ -44,6 +44,32 @@ func TestALargeDeletionHoldsUpNoStepNoReadAndNoHeartbeat(t *testing.T) {
 	})
 }
 
+func TestACompareOfALargeRangeHoldsUpNoWriteAndSeesThoseThatPassIt(t *testing.T) {
+	p := largePlan()
+	p.valueBytes, p.grantsLeases = 8, false
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(5 * second)
+		for _, inside := range []bool{false, true} {
+			// Only the write that passes it has this value.
+			passing := numberedValue(len(w.writes)+1, w.valueBytes)
+			x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: []byte("a")}, comparesValue: &pb.Compare{
+				Key: keyName(1), RangeEnd: []byte{0}, Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: passing},
+			}}, false)
+			w.expect(w.newest().Exceeds(&x.proposal.Command, w.config.StepKeys), "it compares many keys")
+			w.follower().process.write(x, 20*second)
+			w.runFor(10 * ms)
+			key := map[bool]uint64{false: 0, true: 7}[inside]
+			_, took := w.put(w.follower().process, key, 0)
+			w.runFor(100 * ms)
+			w.expect(*took > 0 && !x.answered, "another write goes ahead")
+			w.runFor(4 * second)
+			w.expect(x.answered && (x.revision == 0) == inside, "its compare fails only if that write is in its range")
+		}
+		w.idle = false
+	})
+}
+
 func TestALargeDeletionIsAppliedOnceWheneverItsLeaderGoes(t *testing.T) {
 	tell(t, largePlan(), func(w *world) {
 		for _, kill := range []bool{false, true, false} {

@@ -127,9 +127,19 @@ var mistakes = []mistake{
 	{name: "the key leases' clock runs fast", seed: 34, edits: []edit{
 		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replication/replica/decide.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
+		{"replication/replica/line.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
+	{name: "all callers share one line", story: "TestAModestCallerGoesAheadOfAFlood", edits: []edit{
+		{"replication/replica/line.go", "queue.Push(a.caller(), ", "queue.Push(fair.Caller{}, "}}},
+	{name: "a write is decided after its time", story: "TestAModestCallerGoesAheadOfAFlood", edits: []edit{
+		{"replication/replica/line.go", "return a.Proposal.Claim.IsLate(now - a.since)", "return false"}}},
+	{name: "whoever fills the backlog takes its spare room too", story: "TestAModestCallerDoesNotWaitForABacklog", edits: []edit{
+		{"replication/replica/line.go", "fair.Limit{Held: spare / spareShare, Cost: spare / spareShare / 8 / fair.BytesPerCost}", "fair.Limit{Held: spare, Cost: spare}"}}},
+	{name: "a scan overlooks what has changed meanwhile", story: "TestACompareOfALargeRange", edits: []edit{
+		{"kv/store/scan.go", "suspects := sc.changed", "suspects := sc.changed[:0]"}}},
+	{name: "a compare of a large range holds up the log", story: "TestACompareOfALargeRange", edits: []edit{
+		{"replication/replica/scan.go", "if a.wasScanned || ", "if true || "}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replication/replica/line.go", "return crowded && ", "return false && "}}},
+		{"base/fair/line.go", "return crowded && ", "return false && "}}},
 	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
 		{"replication/replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
@@ -147,7 +157,7 @@ var mistakes = []mistake{
 	{name: "the writes during a restore never go to the disk", story: "TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUp", edits: []edit{
 		{"replication/replica/restore.go", "d.run.Bytes() > room/shelveShare", "false"}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
-		{"replication/replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
+		{"replication/replica/line.go", "if a.Proposal.Repeat || ", "if "}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
 		{"replication/protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
@@ -354,7 +364,7 @@ var mistakes = []mistake{
 
 	// And the bugs that the simulation has found, put back.
 	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
-		{"replication/replica/decide.go", "r.withSuccessors(p)", "p.versions"}}},
+		{"replication/replica/line.go", "r.withSuccessors(p)", "p.versions"}}},
 	{name: "the eldest write has no successors of its own", story: "TestAWriteThatNeedsMoreOfBusyKeys", edits: []edit{
 		{"replication/replica/operands.go", "p.successors.watch(versions)", ""}}},
 	{name: "a repeat starts loading from nothing", story: "TestAWriteThatNeedsOneSlowLoadAfterAnother", edits: []edit{
@@ -417,7 +427,7 @@ var mistakes = []mistake{
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a node without a state looks a write's keys up", story: "TestAWriteForTheLastProcessReaches", edits: []edit{
-		{"replication/replica/prefetch.go", "r.newest() != nil && ", ""}}},
+		{"replication/replica/prefetch.go", " || state == nil", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/upload/queue.go", "u.copies == 1 && i == 0", "u.copies < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{

@@ -1,8 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/base/fair"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // overloadedPlan has a leader that can decide a hundred writes a second.
@@ -59,5 +66,68 @@ func TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken(t *testing.T) {
 			w.breakStream(w.holder().process.links[w.follower().index].stream)
 		}
 		w.runFor(10 * second)
+	})
+}
+
+// put makes a write for a caller, and returns where the time that it takes will be. That stays 0 unless it is carried out.
+func (w *world) put(p *process, group uint64, left time.Duration) (x *write, took *time.Duration) {
+	x, took = w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(int(group))}}, false), new(time.Duration)
+	x.proposal.Claim = fair.Claim{Caller: fair.Caller{Group: group}, Left: left}
+	p.submit(replica.NewWrite(x.proposal), 10*second, func(v store.Result, err error) {
+		if x.answered = err == nil; x.answered {
+			if p.checkVerdict(x, v); v.Wrote {
+				*took = w.now - x.began
+			}
+		}
+	})
+	return x, took
+}
+
+// expectModestBeside has one caller make a write every gap, and another ten a second. It returns the first one's.
+func (w *world) expectModestBeside(gap, left, limit time.Duration) (flood []*write) {
+	w.idle = true
+	var modest []*time.Duration
+	for end := w.now + 4*second; w.now < end; {
+		valueBytes := w.valueBytes
+		w.valueBytes = 8
+		_, took := w.put(pick(w.dice, w.nodes...).process, 2, 5*second)
+		modest, w.valueBytes = append(modest, took), valueBytes
+		for next := w.now + 100*ms; w.now < next; w.runFor(gap) {
+			x, _ := w.put(pick(w.dice, w.nodes...).process, 1, left)
+			flood = append(flood, x)
+		}
+	}
+	w.runFor(left + second)
+	for _, took := range modest {
+		w.expect(*took > 0 && *took < limit, fmt.Sprintf("a modest caller's write is soon carried out, and not in %v", *took))
+	}
+	w.idle = false
+	return flood
+}
+
+func TestAModestCallerGoesAheadOfAFloodWhoseLateWritesAreDropped(t *testing.T) {
+	tell(t, overloadedPlan(), func(w *world) {
+		const left = 400 * ms
+		for _, x := range w.expectModestBeside(2500*time.Microsecond, left, 100*ms) {
+			w.expect(x.answered, "every write is carried out or turned away")
+			if x.revision != 0 {
+				stamp := w.atRevision(x.revision).Stamp().Clock - w.atRevision(x.seen.Revision).Stamp().Clock
+				w.expect(stamp < (left+200*ms).Milliseconds() || x.number < 100, "no write is decided after its time")
+			}
+		}
+	})
+}
+
+func TestAModestCallerDoesNotWaitForABacklogThatAnotherHasFilled(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.valueBytes, p.requestGap = 1<<20, 32<<10, 25*ms
+	tell(t, p, func(w *world) {
+		waited := 0
+		for _, x := range w.expectModestBeside(4*ms, second, 100*ms) {
+			if x.revision == 0 {
+				waited++
+			}
+		}
+		w.expect(waited > 0, "the backlog has held up the flood")
 	})
 }

@@ -76,17 +76,13 @@ type Ledger struct {
 
 // An Account is what one client holds.
 type Account struct {
-	ledger       *Ledger
-	address      string // is empty for a user
-	user         string
-	references   int
-	held         [resources]atomic.Int64
-	queues       queues
-	writes       atomic.Int64
-	costlyWrites atomic.Int64
-	unsentWrites atomic.Int64
-	gauge        atomic.Pointer[gauge] // is the Door's
-	responses    responses
+	ledger     *Ledger
+	address    string // is empty for a user
+	user       string
+	references int
+	held       [resources]atomic.Int64
+	queues     queues
+	responses  responses
 }
 
 func (l *Ledger) newAccount(address string) *Account {

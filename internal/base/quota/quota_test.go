@@ -36,14 +36,14 @@ func TestAClientWaitsBehindItsOwnWork(t *testing.T) {
 		l := NewLedger(Limits{})
 		var running atomic.Int32
 		for range 10 {
-			go l.User("greedy").Do(t.Context(), Writing, 10*operationsMax, func() error {
+			go l.User("greedy").Do(t.Context(), Renewing, 10*operationsMax, func() error {
 				running.Add(1)
 				<-t.Context().Done()
 				return nil
 			})
 		}
 		synctest.Wait()
-		if err := l.User("modest").Do(t.Context(), Writing, 100, func() error { return nil }); err != nil || running.Load() != 1 {
+		if err := l.User("modest").Do(t.Context(), Renewing, 100, func() error { return nil }); err != nil || running.Load() != 1 {
 			t.Errorf("%v, with %d running", err, running.Load())
 		}
 	})

@@ -3,7 +3,6 @@ package quota
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -14,7 +13,7 @@ import (
 // queue, so that a short task does not wait for a long one.
 type Work int
 
-// The kinds of work. The last two count operations, and the others count tasks.
+// The kinds of work. The last counts operations, and the others count tasks.
 const (
 	Handshaking   Work = iota // one step of TLS
 	Hashing                   // a password
@@ -22,7 +21,6 @@ const (
 	Reading                   // many keys
 	ReadingRecent             // many keys at an old revision that the node has itself
 	ReadingPast               // many keys at an old revision, which may have to wait for the bucket
-	Writing                   // on their way through the leader
 	Renewing                  // key leases, which must not expire because writes are held up
 	works
 )
@@ -49,7 +47,7 @@ func newQueues() queues {
 	return queues{
 		Handshaking: newQueue(2 * cores), ReadingRecent: newQueue(2 * cores), ReadingPast: newQueue(2 * cores),
 		Hashing: newQueue(cores / 2), Decoding: newQueue(cores / 2), Reading: newQueue(cores / 2),
-		Writing: newQueue(operationsMax), Renewing: newQueue(operationsMax),
+		Renewing: newQueue(operationsMax),
 	}
 }
 
@@ -106,27 +104,3 @@ func (a *Account) Do(ctx context.Context, w Work, n int64, f func() error) error
 	defer done()
 	return f()
 }
-
-// AddWrites counts writes that are too cheap to queue, as they begin and end. It
-// returns how much of them a has under way.
-func (a *Account) AddWrites(n int64) int64 { return a.writes.Add(n) }
-
-// AddCostlyWrites is AddWrites for those that queue.
-func (a *Account) AddCostlyWrites(n int64) int64 { return a.costlyWrites.Add(n) }
-
-// A response that has waited for unsentTimeMax shows a client that has stopped, and no longer an overload.
-const unsentTimeMax = 5 * time.Second
-
-// CountUnsentWrite counts a write that is decided, and whose response waits for its client to make room.
-func (a *Account) CountUnsentWrite() (sent func()) {
-	a.unsentWrites.Add(1)
-	expiry := time.AfterFunc(unsentTimeMax, func() { a.unsentWrites.Add(-1) })
-	return func() {
-		if expiry.Stop() {
-			a.unsentWrites.Add(-1)
-		}
-	}
-}
-
-// UnsentWrites returns how many of those a has.
-func (a *Account) UnsentWrites() int64 { return a.unsentWrites.Load() }

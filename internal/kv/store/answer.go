@@ -164,7 +164,7 @@ func (a *answerer) answerDeleteRange(r *pb.DeleteRangeRequest) (*pb.ResponseOp, 
 }
 
 func (a *answerer) answerTxn(txn *pb.TxnRequest) (*pb.ResponseOp, error) {
-	succeeded, err := a.allHold(txn.GetCompare())
+	succeeded, err := a.allHold(txn.GetCompare(), false)
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -236,6 +238,8 @@ type Proposal struct {
 	NoClientID bool
 	// SpareLease, unless it is 0, is the id that a grant takes if its command's is in use. Each copy may have another.
 	SpareLease int64
+	// Claim says when the leader looks at the proposal, and has no part in the verdict.
+	Claim fair.Claim
 }
 
 // A Digest tells the copies of a request from another user's request under the same id. It is a hash
@@ -269,19 +273,24 @@ const (
 	proposalHasDigest
 	proposalNoClientID
 	proposalHasSpare
+	proposalHasClaim
 )
 
 // Append appends p's encoding, which runs to the end of whatever contains it.
 func (p Proposal) Append(b []byte) []byte {
 	hasCaller := p.Caller != auth.Caller{}
 	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest) |
-		flag(p.NoClientID, proposalNoClientID) | flag(p.SpareLease != 0, proposalHasSpare)
+		flag(p.NoClientID, proposalNoClientID) | flag(p.SpareLease != 0, proposalHasSpare) | flag(p.Claim != fair.Claim{}, proposalHasClaim)
 	b = appendRequestID(append(b, flags), p.ID)
 	if p.Digest != 0 {
 		b = binary.AppendUvarint(b, uint64(p.Digest))
 	}
 	if p.SpareLease != 0 {
 		b = appendInt(b, p.SpareLease)
+	}
+	if c := p.Claim; c != (fair.Claim{}) {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, c.Group), c.Member)
+		b = appendInt(appendInt(b, c.Cost), int64(c.Left))
 	}
 	if hasCaller {
 		b = p.Caller.Append(b)
@@ -293,7 +302,7 @@ func (p Proposal) Append(b []byte) []byte {
 func DecodeProposal(b []byte) (p Proposal, err error) {
 	r := codec.NewReader(b)
 	flags := r.Byte()
-	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest|proposalNoClientID|proposalHasSpare) != 0 {
+	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest|proposalNoClientID|proposalHasSpare|proposalHasClaim) != 0 {
 		r.Fail("unknown flags")
 	}
 	p.Repeat, p.NoClientID, p.ID = flags&proposalRepeat != 0, flags&proposalNoClientID != 0, readRequestID(&r)
@@ -302,6 +311,9 @@ func DecodeProposal(b []byte) (p Proposal, err error) {
 	}
 	if flags&proposalHasSpare != 0 {
 		p.SpareLease = readInt(&r)
+	}
+	if flags&proposalHasClaim != 0 {
+		p.Claim = fair.Claim{Caller: fair.Caller{Group: r.Uvarint(), Member: r.Uvarint()}, Cost: readInt(&r), Left: time.Duration(readInt(&r))}
 	}
 	if flags&proposalHasCaller != 0 {
 		p.Caller = auth.ReadCaller(&r)

@@ -21,6 +21,9 @@ func (s *State) Exceeds(c *Command, keys int) bool {
 	return false
 }
 
+// LeaseKeyCount returns how many keys a key lease has, without visiting them.
+func (s *State) LeaseKeyCount(id int64) int { return s.leases.countKeys(id) }
+
 // HousekeepingExceeds is Exceeds for what Housekeep would do.
 func (s *State) HousekeepingExceeds(now entry.Stamp, keys int) bool {
 	next, leased := s.leases.nextToExpire()

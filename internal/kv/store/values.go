@@ -50,6 +50,8 @@ type Operands struct {
 	Find func(entry.ValueID) ([]byte, bool)
 	// Loaded is what an earlier decision needed.
 	Loaded []*entry.KeyValue
+	// Ranges, if it is known, is from a Scan, and of the very state that decides.
+	Ranges Ranges
 	// Needed is set by a decision, to the versions that it used. Those that it had are
 	// loaded, since Find may no longer have them once the rest are.
 	Needed []*entry.KeyValue

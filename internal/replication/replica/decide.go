@@ -1,22 +1,12 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
-)
-
-const (
-	// stepBudget bounds the time that a step spends on writes that wait, and so how
-	// long they can hold up an acknowledgement, a heartbeat or a read.
-	stepBudget = time.Millisecond
-	// waitingMax bounds those writes, to over a second of a leader's work. More are turned away.
-	waitingMax = 1 << 18
 )
 
 // A Request asks the leader of Epoch to decide a proposal or, without one, to
@@ -53,8 +43,6 @@ type proposer struct {
 	absence    absence            // of clockEpoch
 	closed     bool               // see StopLeaseClock
 	openUntil  protocol.MonoTime  // see AnotherServed
-	waiting    line[arrival]
-	rotateAt   protocol.MonoTime
 }
 
 // unansweredRenewals counts the renewals that wait for this leader to be confirmed. A
@@ -77,7 +65,8 @@ type arrival struct {
 	at    protocol.MonoTime
 	since protocol.MonoTime // when its sender took it in
 
-	prefetched bool
+	wasScanned bool
+	ranges     store.Ranges // in the newest state
 }
 
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.
@@ -131,87 +120,20 @@ func onlyReads(p *store.Proposal) bool { return p == nil || p.Command.Kind == st
 
 // hasRoomFor reports whether a leader on route may decide p, which is nil for a read. A renewal needs
 // the leader lease even if it logs nothing: after a lapse a recovered cluster may be expiring the same key leases.
+// While writes queue for the backlog, the line gives out only those that its spare room can take.
 func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
-	return onlyReads(p) || route.Accepting || urgent(p) && route.MaintainsKeyLeases
+	return onlyReads(p) || route.Accepting || urgent(p) && route.MaintainsKeyLeases || !urgent(p) && route.Queueing
 }
 
 func (r *Replica) admit(from head.Member, req *Request) {
-	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age, false}); {
+	switch a := (arrival{Request: req, from: from, at: r.now.Instant, since: r.now.Instant - req.Age}); {
 	case r.answerAsCaretaker(from, req):
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(a, nil)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
 		r.deferred = append(r.deferred, a)
-	case r.waiting.len() >= waitingMax:
-		r.reject(a)
 	default:
-		r.waiting.push(a)
-	}
-}
-
-// decideWaiting works through the line for one stint. It turns a write away well
-// before its sender would give up on it and send another.
-func (r *Replica) decideWaiting() {
-	r.reorderWaiting()
-	for r.longestWait() >= r.patience() {
-		r.reject(r.waiting.pop(false))
-	}
-	if !r.mayDecide() {
-		return
-	}
-	for end := r.env.Elapsed() + stepBudget; ; {
-		if len(r.loaded) > 0 {
-			p := pop(&r.loaded)
-			r.unpark(p)
-			r.decide(p.arrival, r.withSuccessors(p))
-		} else {
-			r.decide(r.nextWaiting(r.longestWait() >= r.Heartbeat/10), nil)
-		}
-		if !r.mayDecide() || r.env.Elapsed() >= end {
-			return
-		}
-	}
-}
-
-// reorderWaiting tends the line while the backlog is full. That delays writes and refuses
-// none, so those that have waited long go back to their senders. When they come
-// again their Age gives them their old places, or luck would decide who is served.
-func (r *Replica) reorderWaiting() {
-	now := r.now.Instant
-	if now < r.rotateAt || r.waiting.len() == 0 || !r.Route().Queueing {
-		return
-	}
-	r.rotateAt = now + r.Heartbeat
-	r.waiting.items = slices.DeleteFunc(r.waiting.items, func(a arrival) bool {
-		late := now-a.at >= r.BucketTimeout/4
-		if late {
-			r.reply(a.from, a.Request, Reply{Busy: true})
-		}
-		return late
-	})
-	slices.SortStableFunc(r.waiting.items, func(a, b arrival) int { return cmp.Compare(a.since, b.since) })
-}
-
-// mayDecide reports whether a write waits, and for nothing but its turn.
-func (r *Replica) mayDecide() bool {
-	return r.waiting.len()+len(r.loaded) > 0 && !r.computing && !r.Route().Queueing
-}
-
-// longestWait returns how long the first write in line has been there.
-func (r *Replica) longestWait() time.Duration {
-	if r.waiting.len() == 0 {
-		return 0
-	}
-	return r.now.Instant - r.waiting.items[0].at
-}
-
-// reject refuses a first copy. To refuse a repeat would tell its client
-// nothing, so that one's sender goes on holding it.
-func (r *Replica) reject(a arrival) {
-	if a.Proposal.Repeat {
-		r.reply(a.from, a.Request, Reply{Busy: true})
-	} else {
-		r.reply(a.from, a.Request, Reply{Verdict: store.Result{Refusal: store.Overloaded}})
+		r.enqueue(a)
 	}
 }
 
@@ -238,13 +160,13 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 	case p == nil:
 		r.answer(from, req, store.Result{}, false)
 	case p.Command.Kind == store.KindTxn && r.LastRevisions.Contains(r.newest().Revision()):
-		r.reject(a)
-	case r.newest().Exceeds(&p.Command, r.StepKeys):
-		r.decideLarge(a, loaded)
+		r.turnAway(a)
+	case a.ranges == store.RangesUnknown && r.newest().Exceeds(&p.Command, r.StepKeys):
+		r.decideBeside(a, loaded)
 	case p.Command.Kind == store.KindImport:
 		r.decideImport(a)
 	default:
-		r.operands.Loaded = loaded
+		r.operands.Loaded, r.operands.Ranges, a.ranges = loaded, a.ranges, store.RangesUnknown
 		now := r.stamp()
 		verdict, body := r.deadlines.Decide(r.newest(), r.committed, r.Quota, &r.operands, *p, now)
 		if body != nil {

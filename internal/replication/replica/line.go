@@ -1,64 +1,162 @@
 package replica
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// A line of up to shortLineMax is no overload, but a heavy client's turn: etcd lets as many wait.
-const shortLineMax = 5000
+	"github.com/cairn-kv/cairn/internal/base/fair"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+)
 
-// patience returns how long a write may stand in the leader's line. That is halved while the line is long for want of time to decide
-// it. It is still longer than a full backlog lets a write stand.
-func (r *Replica) patience() time.Duration {
-	if r.waiting.len() > shortLineMax && r.mayDecide() {
-		return r.BucketTimeout/4 + r.Heartbeat
+const (
+	// stepBudget bounds the time that a step spends on writes that wait, and so how
+	// long they can hold up an acknowledgement, a heartbeat or a read.
+	stepBudget = time.Millisecond
+	// waitingMax bounds those writes, to over a second of a leader's work. A caller that then has its share is turned away.
+	waitingMax = 1 << 18
+	// While the backlog is full, a caller may take one part in spareShare of what is left of its spare room, and one write an eighth of that.
+	spareShare = 4
+)
+
+// line is the writes that wait at the leader: for its time, or for room in the backlog. Callers share both by package fair's rule.
+// It decides only when a write is looked at. One that is dropped from it has not been.
+type line struct {
+	waiting   fair.Queue[arrival]
+	busySince protocol.MonoTime // when it was last empty
+	tendAt    protocol.MonoTime
+	sparing   bool // callers hold spare room of the backlog, or have been passed over for want of it
+	unfetched unfetched
+}
+
+func (r *Replica) enqueue(a arrival) {
+	if r.waiting.Len() >= waitingMax && r.waiting.Exceeds(a.caller(), waitingMax) {
+		r.turnAway(a)
+		return
 	}
-	return r.BucketTimeout / 2
+	if r.waiting.Len() == 0 {
+		r.busySince, r.unfetched.ahead = r.now.Instant, 0
+		r.unfetched.keepLast(0)
+	}
+	a.joins(&r.waiting)
+	r.unfetched.add(a.Request)
 }
 
-// A line is requests that wait their turn, oldest first.
-//
-// While it is crowded it is served from both ends by turns. A compare-and-set
-// that has waited long on a busy key is sure to fail, and if its retry had to wait
-// as long, failures would soon be all that an overloaded cluster produced. Nobody
-// waits more than twice as long for this.
-type line[T any] struct {
-	items      []T
-	space      []T // the memory through which items slides
-	newestNext bool
+// caller gives each a line for every node, or its writes at the leader would always be the newest.
+func (a *arrival) caller() fair.Caller {
+	c := a.Proposal.Claim.Caller
+	c.Member ^= uint64(a.from.Incarnation)
+	return c
 }
 
-func (l *line[T]) len() int { return len(l.items) }
+func (a *arrival) joins(queue *fair.Queue[arrival]) {
+	cost := a.Proposal.Claim.Cost
+	if cost == 0 {
+		cost = 1 + int64(a.Proposal.Command.Size()/fair.BytesPerCost)
+	}
+	queue.Push(a.caller(), cost, *a)
+}
 
-func (l *line[T]) push(item T) {
-	if old := l.items; len(old) == cap(old) {
-		if cap(l.space) <= 2*len(old) {
-			l.space = make([]T, 0, 4*len(old)+1)
+// decideWaiting works through the line for one stint.
+func (r *Replica) decideWaiting() {
+	r.tendLine()
+	if !r.mayDecide() {
+		return
+	}
+	crowded := r.now.Instant-r.busySince >= r.Heartbeat/10
+	for end := r.env.Elapsed() + stepBudget; ; {
+		switch {
+		case r.Route().Queueing:
+			r.decideFromSpare()
+		case r.scanned:
+			r.decideScanned()
+		case len(r.loaded) > 0:
+			p := pop(&r.loaded)
+			r.unpark(p)
+			r.decide(p.arrival, r.withSuccessors(p))
+		default:
+			r.unfetched.prefetch(r.newest())
+			if a, share := r.waiting.Pop(fair.Unlimited, crowded); share != nil {
+				r.decideInTime(a)
+			}
 		}
-		l.items = append(l.space, old...)
-		clear(old)
+		if !r.mayDecide() || r.env.Elapsed() >= end {
+			return
+		}
 	}
-	l.items = append(l.items, item)
 }
 
-// servesNewest reports whether pop would take the newest.
-func (l *line[T]) servesNewest(crowded bool) bool { return crowded && !l.newestNext }
-
-// peek returns what pop would.
-func (l *line[T]) peek(crowded bool) T {
-	if l.servesNewest(crowded) {
-		return l.items[len(l.items)-1]
+// decideFromSpare serves a caller that has added little to the backlog since that became full. So only those that fill it wait for the bucket.
+func (r *Replica) decideFromSpare() {
+	spare := r.SpareBacklogBytes()
+	r.sparing = true
+	a, share := r.waiting.Pop(fair.Limit{Held: spare / spareShare, Cost: spare / spareShare / 8 / fair.BytesPerCost}, false)
+	if share != nil {
+		r.decideInTime(a)
+		taken := max(spare-r.SpareBacklogBytes(), 0)
+		share.Hold(taken, taken)
 	}
-	return l.items[0]
 }
 
-func (l *line[T]) pop(crowded bool) T {
-	if l.newestNext = l.servesNewest(crowded); !l.newestNext {
-		return pop(&l.items)
+func (r *Replica) decideInTime(a arrival) {
+	if a.isLate(r.now.Instant) {
+		r.turnAway(a)
+	} else {
+		r.decide(a, nil)
 	}
-	var none T
-	last := len(l.items) - 1
-	item := l.items[last]
-	l.items[last], l.items = none, l.items[:last]
-	return item
+}
+
+// mayDecide reports whether a write waits, and for nothing but its turn.
+func (r *Replica) mayDecide() bool {
+	if r.waiting.Len()+len(r.loaded) == 0 && !r.scanned || r.computing {
+		return false
+	}
+	return !r.Route().Queueing || r.waiting.HasTurns()
+}
+
+// tendLine sends back the writes that have waited long, well before their senders would give up on them and send others.
+// When they come again their Age gives them their old places, or luck would decide who is served.
+func (r *Replica) tendLine() {
+	now := r.now.Instant
+	if r.sparing && !r.Route().Queueing {
+		r.waiting.ReleaseAll()
+		r.sparing = false
+	}
+	if now < r.tendAt {
+		return
+	}
+	r.tendAt = now + r.Heartbeat
+	backlogIsFull := r.Route().Queueing
+	sendBack := func(a *arrival) bool {
+		switch {
+		case a.isLate(now), now-a.at >= r.BucketTimeout/2:
+			r.turnAway(*a)
+		case backlogIsFull && now-a.at >= r.BucketTimeout/4: // which delays writes, and refuses none
+			r.reply(a.from, a.Request, Reply{Busy: true})
+		default:
+			return false
+		}
+		return true
+	}
+	r.waiting.Remove(sendBack)
+	r.unscanned.Remove(sendBack)
+	r.unfetched.keepLast(r.waiting.Len())
+	if backlogIsFull || now-r.busySince >= r.BucketTimeout/2 {
+		r.waiting.Sort(func(a, b *arrival) int { return cmp.Compare(a.since, b.since) })
+	}
+}
+
+// isLate reports whether the write's caller is about to give up.
+func (a *arrival) isLate(now protocol.MonoTime) bool { return a.Proposal.Claim.IsLate(now - a.since) }
+
+// turnAway refuses a first copy, unless its caller is known to have time for another. To refuse
+// a repeat would tell its client nothing. The sender goes on holding those that are not refused.
+func (r *Replica) turnAway(a arrival) {
+	if a.Proposal.Repeat || a.Proposal.Claim.Left > 0 && !a.isLate(r.now.Instant) {
+		r.reply(a.from, a.Request, Reply{Busy: true})
+	} else {
+		r.reply(a.from, a.Request, Reply{Verdict: store.Result{Refusal: store.Overloaded}})
+	}
 }
 
 func pop[T any](queue *[]T) T {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -27,7 +28,7 @@ const successorOverheadBytes = 128
 
 // operandLoader holds the writes that have stepped aside.
 type operandLoader struct {
-	unloaded      line[*parked]        // wait for memory to load into
+	unloaded      fair.Line[*parked]   // wait for memory to load into
 	unloadedBytes int64                // that those hold already
 	loaded        []*parked            // wait to be decided, before the line
 	operandBytes  int64                // of the writes that are loading or loaded
@@ -134,7 +135,7 @@ func (r *Replica) park(a arrival, versions []*entry.KeyValue) {
 		r.eldest, p.successors = p, newSuccessorSet(store.OperandBytesMax)
 		p.successors.watch(versions)
 	}
-	waiting := r.unloaded.items
+	waiting := r.unloaded.Items
 	waiting = slices.Insert(waiting, sort.Search(len(waiting), func(i int) bool { return waiting[i].since > p.since }), p)
 	r.parked[id], r.unloadedBytes = p, r.unloadedBytes+p.heldBytes
 	for last := len(waiting) - 1; r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes; last-- {
@@ -142,7 +143,7 @@ func (r *Replica) park(a arrival, versions []*entry.KeyValue) {
 		r.forget(waiting[last])
 		waiting = slices.Delete(waiting, last, last+1)
 	}
-	r.unloaded.items = waiting
+	r.unloaded.Items = waiting
 }
 
 // unpark lets go of a write whose load has ended.
@@ -185,15 +186,15 @@ func (r *Replica) withSuccessors(p *parked) []*entry.KeyValue {
 
 // loadOperands starts as many loads as Config.WindowBytes has room for, and at least one.
 func (r *Replica) loadOperands() {
-	for r.unloaded.len() > 0 {
+	for r.unloaded.Len() > 0 {
 		// Were the oldest always first, an overloaded leader would load only for clients that are about to give up.
-		crowded := r.now.Instant-r.unloaded.items[0].since >= r.BucketTimeout/2
-		p := r.unloaded.peek(crowded)
+		crowded := r.now.Instant-r.unloaded.Items[0].since >= r.BucketTimeout/2
+		p := *r.unloaded.Peek(crowded)
 		abandoned := r.now.Instant-p.at >= r.BucketTimeout+2*r.ProgressTimeout // or it would have been repeated
 		if !abandoned && r.operandBytes > 0 && r.operandBytes+p.bytes() > r.WindowBytes {
 			return
 		}
-		r.unloadedBytes -= r.unloaded.pop(crowded).heldBytes
+		r.unloadedBytes -= r.unloaded.Pop(crowded).heldBytes
 		if abandoned {
 			r.forget(p)
 			continue

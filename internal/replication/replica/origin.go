@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -57,7 +58,7 @@ type forwarder struct {
 	route  protocol.Route
 
 	submitted      uint64
-	held           line[*Call]
+	held           fair.Line[*Call]
 	heldOutOfOrder bool // a busy leader has handed back some of held
 	heldUrgent     []*Call
 	heldReads      []*Call // a new read joins one of these
@@ -109,12 +110,13 @@ func (r *Replica) TakeFinished() (calls []*Call) {
 // Submit is the input for a new call.
 func (r *Replica) Submit(c *Call) {
 	switch {
+	case c.ended:
 	case c.proposal == nil:
 		if len(r.heldReads) == 0 {
 			r.hold(NewRead())
 		}
 		r.heldReads[0].batchedReads = append(r.heldReads[0].batchedReads, c)
-	case r.held.len() >= heldMax && !urgent(c.proposal) || len(r.heldUrgent) >= heldMax:
+	case r.held.Len() >= heldMax && !urgent(c.proposal) || len(r.heldUrgent) >= heldMax:
 		c.Verdict.Refusal = store.Overloaded
 		r.finish(c)
 	default:
@@ -124,13 +126,15 @@ func (r *Replica) Submit(c *Call) {
 	}
 }
 
-// Cancel gives up on a submitted call. It returns nil if the call is done after
+// Cancel gives up on a call, whose Submit may be yet to come. It returns nil if the call is done after
 // all, and otherwise store.ErrRefused or store.ErrUnknown.
 func (r *Replica) Cancel(c *Call) error {
 	if c.ended {
 		return nil
 	}
-	if c.awaited && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
+	if c.proposal != nil && c.sequence == 0 {
+		c.ended = true // whoever submits it may be looking at its proposal
+	} else if c.awaited && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
 		c.ended = true // it still takes up the link, so it stays among the sent until it would have ended
 	} else {
 		r.drop(c)
@@ -222,25 +226,33 @@ func (r *Replica) dispatch() (sent bool) {
 		switch {
 		case len(r.heldUrgent) > 0 && now >= r.urgentAt:
 			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
-		case now < r.writesAt || !r.Route().Accepting:
+		case now < r.writesAt || !route.Accepting && !route.Queueing:
 			return sent
 		case r.heldOutOfOrder:
 			// While the backlog stays full the leader takes a few writes at a time. One that
 			// went to the back of the line each time might never be among them.
-			slices.SortFunc(r.held.items, func(a, b *Call) int { return cmp.Compare(a.sequence, b.sequence) })
+			slices.SortFunc(r.held.Items, func(a, b *Call) int { return cmp.Compare(a.sequence, b.sequence) })
 			r.heldOutOfOrder = false
 			continue
-		case r.held.len() > 0 && (local || r.mayForward(route.Leader)):
-			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
+		case r.held.Len() > 0 && (local || r.mayForward(route.Leader)):
+			c = r.held.Pop(!local && r.sentBytes > r.WindowBytes/2)
 		default:
 			return sent
 		}
-		if !c.ended {
+		switch {
+		case c.ended:
+		case !c.isLate(now):
 			r.send(c)
 			sent = true
+		case c.attemptsInDoubt == 0 && !c.proposal.Repeat: // or else its owner is about to cancel it
+			c.Verdict = store.Result{Refusal: store.Overloaded}
+			r.finish(c)
 		}
 	}
 }
+
+// isLate reports whether the write's caller is about to give up.
+func (c *Call) isLate(now protocol.MonoTime) bool { return c.proposal.Claim.IsLate(now - c.arrivedAt) }
 
 // sendRenewals sends the held renewals to another node, and reports whether there were any.
 func (r *Replica) sendRenewals() (sent bool) {
@@ -316,15 +328,15 @@ func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
 		c.batchedReads = slices.DeleteFunc(c.batchedReads, cancelled)
 	}
 	r.heldUrgent = slices.DeleteFunc(r.heldUrgent, cancelled)
-	newer := slices.DeleteFunc(r.held.items, cancelled)
-	if r.held.items = newer; len(late) == 0 {
+	newer := slices.DeleteFunc(r.held.Items, cancelled)
+	if r.held.Items = newer; len(late) == 0 {
 		return
 	}
-	r.held.items, r.held.space = nil, nil
+	r.held = fair.Line[*Call]{}
 	for _, c := range late {
 		r.hold(c)
 	}
-	r.held.items = append(r.held.items, newer...)
+	r.held.Items = append(r.held.Items, newer...)
 }
 
 func (o *forwarder) hold(c *Call) {
@@ -338,7 +350,7 @@ func (o *forwarder) hold(c *Call) {
 	case urgent(c.proposal):
 		o.heldUrgent = append(o.heldUrgent, c)
 	default:
-		o.held.push(c)
+		o.held.Push(c)
 	}
 }
 
@@ -437,7 +449,10 @@ func (r *Replica) receiveReply(reply *Reply) {
 		case urgent(c.proposal):
 			r.urgentAt = retryAt
 		default:
-			r.writesAt, r.heldOutOfOrder = retryAt, true
+			// One that has stood in the leader's line has had its pause, and other callers' writes may be welcome.
+			if r.heldOutOfOrder = true; r.now.Instant-c.sentAt < r.BucketTimeout/8 {
+				r.writesAt = retryAt
+			}
 		}
 	default:
 		r.abandonAttempt(c)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"runtime"
 
+	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -11,27 +12,45 @@ import (
 // prefetchWrites is how many writes are looked up together.
 const prefetchWrites = 32
 
-// nextWaiting takes the next write from the line. Unless an earlier one has done so,
-// it first has the keys of those at its end of the line brought into the cache.
-// A node that has just started has no state, yet may get writes that were meant for its last process.
-func (r *Replica) nextWaiting(crowded bool) arrival {
-	if items := r.waiting.items; r.newest() != nil && !r.waiting.peek(crowded).prefetched {
-		n := min(len(items), prefetchWrites)
-		batch := items[:n]
-		if r.waiting.servesNewest(crowded) {
-			batch = items[len(items)-n:]
-		}
-		proposals := make([]*store.Proposal, 0, prefetchWrites)
-		for i := range batch {
-			if a := &batch[i]; !a.prefetched {
-				a.prefetched, proposals = true, append(proposals, a.Proposal)
-			}
-		}
-		prefetcher := r.newest().Prefetcher()
-		prefetcher.Proposals(proposals)
-		prefetcher.Flush()
+// unfetchedMax bounds the writes that are remembered for that. What a long line has fetched would leave the cache again.
+const unfetchedMax = 1 << 13
+
+// unfetched is the writes in the leader's line whose keys have yet to be brought
+// into the cache. They are in the order of arrival, which is close to that of their turns.
+type unfetched struct {
+	requests fair.Line[*Request]
+	ahead    int // how many more have been fetched than decided
+}
+
+// keepLast forgets all but n, since writes also leave the line without being decided.
+func (u *unfetched) keepLast(n int) {
+	gone := max(u.requests.Len()-n, 0)
+	clear(u.requests.Items[:gone])
+	u.requests.Items = u.requests.Items[gone:]
+}
+
+func (u *unfetched) add(r *Request) {
+	if u.requests.Len() < unfetchedMax {
+		u.requests.Push(r)
 	}
-	return r.waiting.pop(crowded)
+}
+
+// prefetch is called before each write is decided. A node that has just
+// started has no state, yet may get writes that were meant for its last process.
+func (u *unfetched) prefetch(state *store.State) {
+	if u.ahead--; u.ahead >= 0 || state == nil {
+		return
+	}
+	batch := u.requests.Items[:min(u.requests.Len(), prefetchWrites)]
+	proposals := make([]*store.Proposal, 0, prefetchWrites)
+	for _, r := range batch {
+		proposals = append(proposals, r.Proposal)
+	}
+	prefetcher := state.Prefetcher()
+	prefetcher.Proposals(proposals)
+	prefetcher.Flush()
+	clear(batch)
+	u.requests.Items, u.ahead = u.requests.Items[len(batch):], len(batch)-1
 }
 
 // prefetchArriving does the same for e, which is about to be staged, and for the entries that came behind it.

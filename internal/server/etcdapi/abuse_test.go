@@ -214,41 +214,12 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 			if n := arrived.Load(); n > calls/2 {
 				t.Fatalf("%d were submitted at once", n)
 			}
-			if err := <-ended; !strings.Contains(fmt.Sprint(err), "not applied") {
+			if err := <-ended; !tooMany(err) {
 				t.Error("one that waited in vain:", err)
 			}
 			must(kv.Put(t.Context(), putOf("cheap")))
 		})
 	}
-}
-
-func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes several seconds")
-	}
-	const calls = 26_000
-	node := apitest.NewNode(t)
-	backend := apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if len(p.Command.Txn.Success) == 1 {
-			return node.Submit(ctx, p)
-		}
-		<-ctx.Done()
-		return store.Result{}, store.ErrRefused
-	}}
-	f := serveFaulty(t, backend, etcdapi.Options{WriteTimeout: time.Minute})
-	kv, txn, ended := f.kv(), nestedPuts("a", 8), make(chan error, calls)
-	// gRPC's client sends the headers of all its new calls before any message. On a busy
-	// machine, so many at once can keep it from the messages for longer than grpcserver.StallTimeout.
-	for begun := int64(1); begun <= calls; begun++ {
-		go func() { ended <- failure(kv.Txn(t.Context(), txn)) }()
-		if begun%1000 == 0 {
-			eventually(t, "they arrive", func() bool { return f.server.Usage()[quota.Streams].Held+int64(len(ended)) >= begun })
-		}
-	}
-	if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		t.Error(err)
-	}
-	must(pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a")))
 }
 
 func TestAnswersToWritesThatAreNotReadDoNotPileUp(t *testing.T) {
@@ -388,85 +359,4 @@ func TestAGuessLeavesTheLineSoonAfterItsCaller(t *testing.T) {
 		t.Error("it was let in")
 	}
 	eventually(t, "the guess has gone", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
-}
-
-func TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway(t *testing.T) {
-	node := populated(t)
-	administer(node, enable)
-	var copies, flooding atomic.Int32
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		switch {
-		case len(p.Command.Txn.GetSuccess()) > 1:
-			flooding.Add(1)
-			<-ctx.Done()
-			return store.Result{}, store.ErrRefused
-		case p.Command.Kind == store.KindTxn && copies.Add(1)%3 != 0:
-			return store.Result{Refusal: store.Overloaded}, nil
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{WriteTimeout: time.Hour})
-	const flood = 600
-	alice, bob, txn := f.as("alice"), f.as("bob"), nestedPuts("alice", 8)
-	for range flood {
-		go f.kv().Txn(alice, txn)
-	}
-	eventually(t, "the flood is under way", func() bool { return flooding.Load() == flood })
-	before := node.History.Current().Revision()
-	if r, err := f.kv().Put(bob, putOf("bob/a")); err != nil || r.Header.Revision != before+1 {
-		t.Errorf("the bystander: %v, %v", r, err)
-	}
-	if err := failure(f.kv().Put(alice, putOf("alice/a"))); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		t.Error("whoever floods:", err)
-	}
-}
-
-// Without users, a client is an address.
-func TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers(t *testing.T) {
-	node := apitest.NewNode(t)
-	var copies, flooding atomic.Int32
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		switch {
-		case len(p.Command.Txn.GetSuccess()) > 1:
-			flooding.Add(1)
-			<-ctx.Done()
-			return store.Result{}, store.ErrRefused
-		case copies.Add(1) == 1:
-			return store.Result{Refusal: store.Overloaded}, nil
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{WriteTimeout: time.Hour})
-	const flood = 600
-	txn := nestedPuts("flood", 8)
-	for range flood {
-		go f.kv().Txn(f.Ctx(), txn)
-	}
-	eventually(t, "the flood is under way", func() bool { return flooding.Load() == flood })
-	if _, err := pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a")); err != nil {
-		t.Error("the bystander:", err)
-	}
-}
-
-// A refusal is worth more than a deadline that passes, and a fleet's writes must not all be tried again.
-func TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate(t *testing.T) {
-	const room, beyond = 3, 2
-	var copies atomic.Int32
-	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
-		copies.Add(1)
-		return store.Result{Refusal: store.Overloaded}, nil
-	}}, etcdapi.Options{WriteTimeout: time.Hour})
-	hurried, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if failure(f.kv().Put(hurried, putOf("a"))) == nil || copies.Load() > 1 {
-		t.Errorf("a write with little time left was submitted %d times", copies.Load())
-	}
-	f.server.LeaveResubmits(room)
-	ended := make(chan error, room+beyond)
-	for range room + beyond {
-		go func() { ended <- failure(f.kv().Put(t.Context(), putOf("a"))) }()
-	}
-	for range beyond {
-		if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			t.Fatal(err)
-		}
-	}
 }

@@ -221,7 +221,7 @@ func TestRefusedIsSaidOnlyWhenItIsTrue(t *testing.T) {
 func TestAnOverloadedNodeSaysNothingOfEarlierCopies(t *testing.T) {
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Result, error) {
 		return store.Result{Refusal: store.Overloaded}, nil
-	}}, etcdapi.Options{WriteTimeout: time.Second}) // which leaves no time to submit it again
+	}}, etcdapi.Options{})
 	ctx, id, put := t.Context(), store.RequestID{Since: 1}, &pb.PutRequest{Key: []byte("a")}
 	if err := failure(f.kv().Put(requestid.Attach(ctx, id, false), put)); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Errorf("a first copy: %v", err)

@@ -117,7 +117,6 @@ func (s *Server) packAndStart(t *trip) (taken bool) {
 		return false
 	}
 	p.packing.Add(1)
-	t.starting.Add(1)
 	select {
 	case p.idle <- t:
 	default:
@@ -132,7 +131,6 @@ func (s *Server) keepPacking(t *trip) {
 		p.pack(&t.proposal.Command)
 		p.packing.Add(-1)
 		s.startTrips([]*replica.Call{&t.call})
-		t.starting.Done()
 		if t = nil; p.waiting.Add(1) <= processors() {
 			select {
 			case t = <-p.idle:

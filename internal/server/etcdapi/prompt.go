@@ -13,7 +13,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
-	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
 // The frequent calls are served without goroutines: see grpcserver.Server.Prompt. Their handlers are
@@ -38,7 +37,7 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 			continue
 		}
 		if rpc.Method() != pb.KV_Range_FullMethodName {
-			if w := s.beginWrite(ctx, rpc, now); w != nil && !s.packAndStart(&w.trip) {
+			if w := s.beginWrite(ctx, rpc, now); w != nil && s.gate.Enter(&w.write.ticket, now) && !s.packAndStart(&w.trip) {
 				trips = append(trips, &w.call)
 			}
 		} else if r := s.beginRead(rpc, now); r != nil && r.over.Load() {
@@ -67,7 +66,7 @@ type promptWrite struct {
 	write   write
 	sent    store.Proposal // is the Backend's
 
-	units   int64 // that its account has under way for it; 0 once it has its outcome
+	ended   bool // it has its outcome
 	verdict store.Result
 	failure error
 }
@@ -78,18 +77,18 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 		return nil
 	}
 	rpc.Subject = w.request
-	units, cheap := s.unitsOf(&w.write.Command)
+	cost, cheap := s.costOfWrite(&w.write.Command)
 	if !cheap {
 		return nil
 	}
-	if !s.takeCheapWrite(rpc.Account(), &w.write.Proposal, units) {
+	if w.until = now.Add(s.writeWait(ctx, s.options.WriteTimeout)); !s.claim(ctx, &w.write, cost, now, now.Add(s.options.WriteTimeout)) {
 		if !w.write.Repeat {
-			rpc.Refuse(workarounds.ForWholeCall(ctx, nil, refusalErrors[store.Overloaded]))
+			rpc.Refuse(overloaded(ctx))
 		}
 		return nil
 	}
-	w.units, w.until, w.write.begun = units, now.Add(s.writeWait(ctx, s.options.WriteTimeout)), w
-	w.sent, w.proposal = w.write.Proposal, &w.sent
+	w.write.begun, w.write.ticket.Owner = w, w
+	w.sent, w.proposal, w.ticket = w.write.Proposal, &w.sent, &w.write.ticket
 	w.call.InitWrite(&w.sent, &w.trip)
 	rpc.Suspend(w, w.until)
 	return w
@@ -130,19 +129,21 @@ func (w *promptWrite) prepare(ctx context.Context) bool {
 	return ok && err == nil
 }
 
-// outcome is submitInTurn for a write that has been submitted once already.
+// outcome is submitInTurn for a write that has entered the gate already.
 func (w *promptWrite) outcome(ctx context.Context) (store.Result, error) {
-	if s := w.server; w.units > 0 {
-		w.verdict, w.failure = s.endTrip(ctx, &w.trip)
-		s.options.ObserveWrite(w.began, w.failure)
-		if turnedAway(w.verdict, w.failure) {
-			ctx, cancel := context.WithDeadline(ctx, w.until)
-			defer cancel()
-			w.verdict, w.failure = s.resubmit(ctx, w.write.Proposal, w.began, w.verdict)
+	switch s := w.server; {
+	case w.ended:
+	case s.gate.Withdraw(w.ticket):
+		w.rpc.Count(grpcserver.Queue, time.Since(w.began))
+		w.verdict, w.failure = s.dropped()
+	default:
+		w.rpc.Count(grpcserver.Queue, w.ticket.Waited())
+		if w.verdict, w.failure = s.endTrip(ctx, &w.trip); !w.over.Load() {
+			s.gate.Leave(false, w.ticket)
 		}
-		s.endCheapWrite(w.rpc.Account(), w.units, w.verdict, w.failure)
-		w.units = 0
+		s.options.ObserveWrite(w.began, w.failure)
 	}
+	w.ended = true
 	return w.verdict, w.failure
 }
 
@@ -151,6 +152,11 @@ func (w *promptWrite) Finish(ctx context.Context) (any, error) {
 	switch {
 	case !grpcserver.InHurry(ctx):
 		return w.server.finishSlowly(ctx, w.request, w.respond)
+	case w.ticket.Dropped():
+		if !w.write.Repeat && !w.server.writesHaveStopped() {
+			w.rpc.Refuse(overloaded(ctx))
+		}
+		return nil, grpcserver.ErrWouldWait
 	case w.err != nil || w.call.Verdict.Refusal != store.Accepted: // it may have to be submitted again
 		return nil, grpcserver.ErrWouldWait
 	}

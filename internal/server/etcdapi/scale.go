@@ -61,7 +61,9 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 			return frontend.OversizeError{Err: call.Account().Refuse(quota.Bytes)}
 		}
 		// Doubling bounds the runs of a response that shows its size bit by bit.
-		if err := s.Await(ctx, &sc.room, min(max(sc.weight, 2*sc.room.Bytes()), sc.weightMax)); err != nil {
+		began := time.Now()
+		err = s.Await(ctx, &sc.room, min(max(sc.weight, 2*sc.room.Bytes()), sc.weightMax))
+		if call.Count(grpcserver.Queue, time.Since(began)); err != nil {
 			return cmp.Or(ctx.Err(), error(frontend.OversizeError{Err: err}))
 		}
 	}

@@ -122,9 +122,8 @@ type Server struct {
 	signIns   signInLocks
 
 	warnings     rate.Sometimes // keeps strangers from filling the log
-	door         quota.Door
-	resubmitting atomic.Int64 // see unnamedResubmitsMax
-	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
+	gate         *quota.Gate
+	snapshotting sync.Mutex // bounds what slow clients of Snapshot hold to one copy of the store
 
 	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }
@@ -162,6 +161,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	}, s.interceptUnary, s.interceptStream)
 	s.packer.history, s.packer.billed, s.packer.idle = h, o.Zone != "", make(chan *trip)
 	s.options, s.running = o, s.Running()
+	s.gate = s.newGate()
 	s.stalled.Store(new(make(chan struct{})))
 	s.renewer.inFlight = make(chan struct{}, batchesMax)
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
@@ -179,7 +179,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.RegisterService(s.operator.describe(), nil)
 	s.Prompt(s.screen, s.begin, promptMethods...)
 	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
-		s.batcher.OnFinished(tripsFinished)
+		s.batcher.OnFinished(s.tripsFinished)
 	}
 	s.ServeViews(s.view)
 	return s
@@ -197,7 +197,7 @@ func (s *Server) Serve(l net.Listener) error {
 	go s.checkBackend()
 	go s.meter.Run(s.running, s.meterLags)
 	go s.slowLog.Run(s.running, s.options.Logger)
-	go s.tendDoor()
+	go s.gate.Tend(s.running, s.options.Logger)
 	return s.Frontend.Serve(l)
 }
 

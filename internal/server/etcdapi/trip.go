@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
@@ -21,13 +22,14 @@ const answeredInPlaceMax = 8
 type trip struct {
 	call         replica.Call
 	proposal     *store.Proposal // nil for a Sync
+	ticket       *quota.Ticket   // the same
 	rpc          *grpcserver.Call
 	began, until time.Time
 
-	starting sync.WaitGroup // see packAndStart
-	over     atomic.Bool    // it has a verdict, or err
+	over atomic.Bool // it has a verdict, or err
 	// These are for a Backend that is no Batcher.
 	err    error
+	alone  sync.Once // starts it, or else makes sure that it never does
 	cancel func()
 }
 
@@ -38,7 +40,8 @@ func (s *Server) startTrips(calls []*replica.Call) {
 		return
 	}
 	for _, call := range calls {
-		s.startAlone(call.Owner.(*trip))
+		t := call.Owner.(*trip)
+		t.alone.Do(func() { s.startAlone(t) })
 	}
 }
 
@@ -61,38 +64,45 @@ func (s *Server) startAlone(t *trip) {
 			t.call.Verdict, t.err = s.backend.Submit(ctx, *t.proposal)
 		}
 		close(ended)
-		resume([]*replica.Call{&t.call})
+		s.resume([]*replica.Call{&t.call})
 	})
 }
 
 // tripsFinished is what a Batcher calls.
-func tripsFinished(calls []*replica.Call, idle bool) {
+func (s *Server) tripsFinished(calls []*replica.Call, idle bool) {
 	if idle && len(calls) <= answeredInPlaceMax {
-		resume(calls)
+		s.resume(calls)
 	} else {
-		go resume(calls)
+		go s.resume(calls)
 	}
 }
 
-func resume(calls []*replica.Call) {
-	ready := make([]*grpcserver.Call, len(calls))
+func (s *Server) resume(calls []*replica.Call) {
+	ready, served := make([]*grpcserver.Call, len(calls)), make([]*quota.Ticket, 0, len(calls))
 	for i, call := range calls {
 		t := call.Owner.(*trip)
+		switch ready[i] = t.rpc; {
+		case t.ticket == nil:
+		case t.err == nil && call.Verdict.Refusal != store.Overloaded:
+			served = append(served, t.ticket)
+		default:
+			s.gate.Leave(false, t.ticket)
+		}
 		t.over.Store(true)
-		ready[i] = t.rpc
+	}
+	if len(served) > 0 {
+		s.gate.Leave(true, served...)
 	}
 	grpcserver.Resume(ready)
 }
 
 // endTrip returns what Submit or Sync would have. If t is not over, its call has ended or is overdue, and it is given up.
 func (s *Server) endTrip(ctx context.Context, t *trip) (store.Result, error) {
-	if !t.over.Load() {
-		t.starting.Wait()
-	}
-	t.rpc.Count(grpcserver.Quorum, time.Since(t.began)-t.rpc.Waited(grpcserver.Quorum)) // a call may come here twice
+	t.rpc.Count(grpcserver.Quorum, time.Since(t.began)-t.rpc.Waited(grpcserver.Queue)-t.rpc.Waited(grpcserver.Quorum)) // a call may come here twice
 	switch {
 	case t.over.Load():
 	case s.batcher == nil:
+		t.alone.Do(func() { t.err, t.cancel = store.ErrRefused, func() {} })
 		t.cancel()
 	default:
 		if err := s.batcher.Cancel(&t.call); err != nil {

@@ -37,7 +37,7 @@ type Call struct {
 	Trace
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
-	// IsWrite is a Screen's to set. The call then counts among its account's unsent writes while its response waits for room.
+	// IsWrite is a Screen's to set. The call then counts among its connection's unsent writes while its response waits for room.
 	IsWrite bool
 
 	room     atomic.Pointer[quota.Room] // see Keep

@@ -44,17 +44,16 @@ func TestAScreenRefusesACallFromItsFirstBytesHoweverLateTheyCome(t *testing.T) {
 	})
 }
 
-func TestAWriteIsUnsentWhileItsClientHasNoRoomButNotForEver(t *testing.T) {
+func TestAWriteIsUnsentWhileItsClientHasNoRoom(t *testing.T) {
+	var last *grpcserver.Call
 	markWrite := func(call *grpcserver.Call, _ []byte, _ int) error {
-		call.IsWrite = true
+		call.IsWrite, last = true, call
 		return nil
 	}
 	onWire(t, service{screen: markWrite, begin: echoAtOnce}, func(w *wire) {
-		account := w.ledger.Open("everyone")
-		defer account.Close()
 		expectUnsent := func(want int64, when string) {
-			if w.take(); account.UnsentWrites() != want {
-				t.Errorf("%d writes are unsent %s", account.UnsentWrites(), when)
+			if w.take(); last.UnsentWrites() != want {
+				t.Errorf("%d writes are unsent %s", last.UnsentWrites(), when)
 			}
 		}
 		w.WriteSettings(windowSetting(0))
@@ -65,8 +64,6 @@ func TestAWriteIsUnsentWhileItsClientHasNoRoomButNotForEver(t *testing.T) {
 		w.WriteWindowUpdate(1, 100)
 		w.WriteRSTStream(3, http2.ErrCodeCancel)
 		expectUnsent(1, "once one is answered and one given up")
-		time.Sleep(6 * time.Second)
-		expectUnsent(0, "for a client that has stopped")
 		w.WriteWindowUpdate(5, 100)
 		expectUnsent(0, "once it goes on")
 	})

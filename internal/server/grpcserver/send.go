@@ -135,7 +135,6 @@ func (c *Call) write(m outgoing) error {
 	c.blocked = true // is seen only while the lock is let go
 	defer func() { c.blocked = false }()
 	if c.IsWrite && !c.mayPass(m.left) {
-		defer c.account.CountUnsentWrite()()
 		c.conn.unsentWrites.Add(1)
 		defer c.conn.unsentWrites.Add(-1)
 	}
@@ -151,8 +150,8 @@ func (c *Call) write(m outgoing) error {
 	return nil
 }
 
-// FollowsUnsentWrites reports whether the response to any write waits for room on the call's own connection.
-func (c *Call) FollowsUnsentWrites() bool { return c.conn.unsentWrites.Load() > 0 }
+// UnsentWrites returns how many responses to writes wait for room on the call's own connection.
+func (c *Call) UnsentWrites() int64 { return c.conn.unsentWrites.Load() }
 
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {

@@ -11,6 +11,3 @@ func (p *Proxy) Refusals() int64 { return p.frontend.Usage()[quota.Bytes].Refusa
 
 // WrapListener must precede Serve.
 func (p *Proxy) WrapListener(wrap func(net.Listener) net.Listener) { p.clients = wrap(p.clients) }
-
-// NarrowDoor does what a growing queue would.
-func (p *Proxy) NarrowDoor() { p.door.NoteRefusal() }

@@ -3,9 +3,7 @@ package proxy_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,90 +13,54 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
-func TestAModestProxysWriteOutlastsAFloodIfItsCallerHasTime(t *testing.T) {
+func TestAProxyPassesARefusalOnUnlessOnlyItsOwnCopyRanOutOfTime(t *testing.T) {
+	t.Parallel()
 	node := apitest.NewNode(t)
-	var turnedAway sync.Map // by key, how often
+	var slow, quick atomic.Int32
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		count, _ := turnedAway.LoadOrStore(string(p.Command.Txn.Success[0].GetRequestPut().Key), new(atomic.Int32))
-		if count.(*atomic.Int32).Add(1) <= 3 {
+		switch ops := p.Command.Txn.GetSuccess(); {
+		case len(ops) == 0:
+		case string(ops[0].GetRequestPut().Key) == "quick":
+			quick.Add(1)
+			return store.Result{Refusal: store.Overloaded}, nil
+		case slow.Add(1) == 1:
+			_ = wait.Sleep(ctx, p.Claim.Left*9/10)
 			return store.Result{Refusal: store.Overloaded}, nil
 		}
 		return node.Submit(ctx, p)
 	}}, etcdapi.Options{})
 	c := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}}))
-	_, err := c.Put(t.Context(), "patient", "")
+	_, err := c.Put(t.Context(), "slow", "")
 	must(t, err)
-	hurried, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := c.Put(hurried, "hurried", ""); !errors.Is(err, rpctypes.ErrTooManyRequests) && hurried.Err() == nil {
-		t.Error("a caller without the time for another copy got", err)
+	if _, err := c.Put(t.Context(), "quick", ""); !errors.Is(err, rpctypes.ErrTooManyRequests) || quick.Load() != 1 {
+		t.Errorf("after %d copies: %v", quick.Load(), err)
 	}
 }
 
-func TestAProxyWithManyWritesUnderWayPassesARefusalOnAndItsDoorSparesTheModest(t *testing.T) {
-	const flood = 1100
+func TestAProxyRefusesAFloodAndSparesTheModest(t *testing.T) {
 	node := apitest.NewNode(t)
-	var waiting, turnedAway atomic.Int32
-	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if p.Command.Kind != store.KindTxn {
-			return node.Submit(ctx, p)
-		}
-		switch string(p.Command.Txn.GetSuccess()[0].GetRequestPut().Key) {
-		case "waits":
-			if !p.Repeat {
-				waiting.Add(1)
-			}
-			<-ctx.Done()
-			return store.Result{}, store.ErrUnknown
-		case "turned away":
-			turnedAway.Add(1)
-			return store.Result{Revision: 1, Refusal: store.Overloaded}, nil
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{})
-	p, err := proxy.Listen(proxy.Config{Endpoints: []string{address}, ClientListen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler))
-	must(t, err)
-	var tasks sync.WaitGroup
-	t.Cleanup(tasks.Wait)
-	tasks.Go(func() { _ = p.Serve(t.Context()) })
-	kv := pb.NewKVClient(connect(t, p.Addr().String()))
-	put := func(ctx context.Context, key string) error {
+	_, direct := node.Serve(t, node.Swamped(), etcdapi.Options{})
+	address := start(t, proxy.Config{Endpoints: []string{direct}})
+	kv := pb.NewKVClient(connect(t, address))
+	put := func(ctx context.Context, kv pb.KVClient, key string) error {
 		_, err := kv.Put(ctx, &pb.PutRequest{Key: []byte(key)})
 		return err
 	}
-	must(t, put(t.Context(), "first"))
-	for range flood {
-		tasks.Go(func() { _ = put(t.Context(), "waits") })
-	}
-	for waiting.Load() < flood {
-		time.Sleep(time.Millisecond)
-	}
-	if err := put(t.Context(), "turned away"); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || turnedAway.Load() != 1 {
-		t.Errorf("after %d copies: %v", turnedAway.Load(), err)
-	}
-	var refusals sync.WaitGroup // some come back while their connection's reader is still beginning others
-	for range 3000 {
-		refusals.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			if put(ctx, "turned away") == nil {
-				t.Error("a write that was turned away has succeeded")
-			}
-		})
-	}
-	refusals.Wait()
-	for _, key := range []string{"more", strings.Repeat("large", 20<<10)} {
-		for p.NarrowDoor(); !errors.Is(put(t.Context(), key), rpctypes.ErrGRPCRequestTooManyRequests); p.NarrowDoor() {
-			time.Sleep(time.Millisecond)
+	apitest.Flood(t, func(ctx context.Context) error { return put(ctx, kv, apitest.FloodKey) })
+	for began := time.Now(); !errors.Is(put(t.Context(), kv, strings.Repeat("large", 4<<10)), rpctypes.ErrGRPCRequestTooManyRequests); {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a put of several frames is never refused")
 		}
 	}
-	if err := put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "another's"), "modest"); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+	must(t, put(t.Context(), pb.NewKVClient(connectFrom(t, 2, address)), "from another address"))
+	if err := put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "another's"), kv, "modest"); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Error("a caller with a token of its own:", err)
 	}
 }

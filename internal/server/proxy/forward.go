@@ -103,8 +103,9 @@ func (m method) handleUnary(_ any, ctx context.Context, decode func(any) error, 
 	if err := decode(request); err != nil {
 		return nil, err
 	}
-	entered := m.enter(grpcserver.CallOf(ctx))
-	defer func() { m.door.leave(entered, ctx.Err() == nil) }()
+	if grpcserver.CallOf(ctx).IsWrite {
+		return m.respondInTurn(ctx, request, intercept)
+	}
 	return m.respond(ctx, request, intercept)
 }
 

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
@@ -31,10 +31,10 @@ type promptCall struct {
 	began   time.Time
 	ahead   failover.Ahead
 	call    *grpcserver.Call
-	entered *atomic.Int32 // what the door gave it, if it is a put
+	ticket  quota.Ticket // if it is a put
 }
 
-// begin leaves a call that is at fault, or must be charged for, to its ordinary handler.
+// begin leaves a call that is at fault, or must be charged for, or must wait its turn, to its ordinary handler.
 func (p *Proxy) begin(calls []*grpcserver.Call) {
 	now := time.Now()
 	var unsent []*grpcserver.Call
@@ -48,7 +48,11 @@ func (p *Proxy) begin(calls []*grpcserver.Call) {
 		if grpcserver.DecodedBytes(call.Request(), c.request) > 0 || proto.Unmarshal(call.Request(), c.request) != nil {
 			continue
 		}
-		c.entered = p.enter(call)
+		if call.IsWrite {
+			if c.ticket.Claim = p.claimOf(call, len(call.Request())); !p.gate.TryEnter(&c.ticket, now) {
+				continue
+			}
+		}
 		call.Suspend(c, failover.OverdueAt(now))
 		if !p.cluster.SendAhead(ctx, &c.ahead, m.path, c.request, call) {
 			unsent = append(unsent, call)
@@ -67,28 +71,34 @@ func resume(tags []any) {
 }
 
 // Finish implements grpcserver.Pending.
-func (c *promptCall) Finish(ctx context.Context) (any, error) {
+func (c *promptCall) Finish(ctx context.Context) (_ any, err error) {
 	m := c.method
 	if grpcserver.InHurry(ctx) {
 		response, ok := c.ahead.Response(frontend.ResponseBytesFree)
 		if !ok {
 			if c.ahead.Overloaded() {
-				m.door.leave(c.entered, true)
+				c.leave(false)
 				m.monitor.observeCall(m.path, c.began, rpctypes.ErrGRPCRequestTooManyRequests)
 				c.call.Refuse(workarounds.ForWholeCall(ctx, nil, rpctypes.ErrGRPCRequestTooManyRequests))
 			}
 			return nil, grpcserver.ErrWouldWait
 		}
-		m.door.leave(c.entered, true)
+		c.leave(true)
 		m.monitor.observeCall(m.path, c.began, nil)
 		return grpcserver.Encoded(response), nil
 	}
 	defer c.ahead.Close()
-	defer func() { m.door.leave(c.entered, ctx.Err() == nil) }()
+	defer func() { c.leave(err == nil) }()
 	intercept := m.frontend.Intercepted(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := handler(c.ahead.Continue(ctx), request)
 		m.monitor.observeCall(m.path, c.began, err)
 		return response, err
 	})
 	return m.respond(ctx, c.request, intercept)
+}
+
+func (c *promptCall) leave(answered bool) {
+	if c.call.IsWrite {
+		c.method.gate.Leave(answered, &c.ticket)
+	}
 }

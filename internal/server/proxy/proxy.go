@@ -29,8 +29,6 @@ const (
 	// patience outlasts the slowest takeover. After it the caller is told, and may
 	// try another proxy.
 	patience = 30 * time.Second
-	// modestWrites is how many a proxy may have under way and not be the cause of an overload, as a node reckons.
-	modestWrites = 1000
 	// drainTimeout is how long a stopping proxy lets its callers' calls finish.
 	drainTimeout = 5 * time.Second
 )
@@ -45,7 +43,7 @@ type Proxy struct {
 	methods  map[string]*method // by path
 	monitor  *monitor
 	memory   *streamMemory
-	door     door
+	gate     *quota.Gate
 
 	signInRetriers chan struct{} // has an element for each
 
@@ -84,12 +82,13 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	config.API.AdmitStrangers = config.InsecureListen
 	p.frontend = frontend.New(config.API, p.interceptUnary, p.interceptStream)
 	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
+	p.gate = p.newGate()
 	p.registerServices()
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
 	p.monitor.handle(p.frontend)
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
-	retrier.ConfirmCaller, retrier.ModestWrites, retrier.Relays = p.frontend.ConfirmCaller, modestWrites, true
+	retrier.ConfirmCaller, retrier.Relays = p.frontend.ConfirmCaller, true
 	p.cluster, err = retrier.Open(config.Endpoints, failover.Scope{Cluster: cluster, Zone: config.API.Zone}, p.monitor, nodeCredentials, resume)
 	if err != nil {
 		return nil, fmt.Errorf("--endpoints: %w", err)
@@ -151,7 +150,7 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 		servers.Go(func() { _ = server.Serve(p.operator) }) // which fails only with its listener
 	}
 	servers.Go(p.endUnreadStreams)
-	servers.Go(p.tendDoor)
+	servers.Go(func() { p.gate.Tend(p.running, p.monitor.logger) })
 	servers.Go(p.watchCertificates)
 	served := make(chan error, 1)
 	servers.Go(func() { served <- p.frontend.Serve(p.clients) })

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -75,6 +76,17 @@ func (l *Load) Burst(address string) {
 	for range each {
 		l.senders.Go(func() { l.send(l.endpoint(address), l.read()) })
 		l.senders.Go(func() { l.send(l.endpoint(address), l.write()) })
+	}
+}
+
+// BurstUntil is Burst for writes alone, whose callers give up at a deadline.
+func (l *Load) BurstUntil(address string, deadline time.Time) {
+	for range 20 {
+		l.senders.Go(func() {
+			ctx, cancel := context.WithDeadline(l.ctx, deadline)
+			defer cancel()
+			l.sendWithin(ctx, l.endpoint(address), l.write())
+		})
 	}
 }
 

@@ -1,0 +1,62 @@
+package apitest
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// FloodKey is what a Flood's writes should put.
+const FloodKey = "flood"
+
+// Swamped returns n as a Backend that answers a put of FloodKey only every few milliseconds, and applies none.
+func (n *Node) Swamped() Faulty {
+	var next atomic.Int64
+	return Faulty{Node: n, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		if ops := p.Command.Txn.GetSuccess(); len(ops) == 0 || string(ops[0].GetRequestPut().GetKey()) != FloodKey {
+			return n.Submit(ctx, p)
+		}
+		next.CompareAndSwap(0, time.Now().UnixNano())
+		select {
+		case <-time.After(time.Until(time.Unix(0, next.Add(int64(5*time.Millisecond))))):
+			return store.Result{Refusal: store.NoSpace}, nil
+		case <-ctx.Done():
+			return store.Result{}, store.ErrRefused
+		}
+	}}
+}
+
+// Flood makes ever more calls until the test ends. It returns once one has been refused for overload.
+func Flood(t *testing.T, call func(context.Context) error) {
+	var (
+		calls    sync.WaitGroup
+		underWay atomic.Int32
+		refused  atomic.Bool
+	)
+	t.Cleanup(calls.Wait)
+	calls.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			for i := 0; i < 100 && underWay.Load() < 40_000; i++ {
+				underWay.Add(1)
+				calls.Go(func() {
+					defer underWay.Add(-1)
+					if errors.Is(call(t.Context()), rpctypes.ErrGRPCRequestTooManyRequests) {
+						refused.Store(true)
+					}
+				})
+			}
+		}
+	})
+	for began := time.Now(); !refused.Load(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the flood is not refused")
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/base/fair"
+	"github.com/cairn-kv/cairn/internal/base/incoming"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/workarounds"
+)
+
+// Puts wait their turn at a proxy as they do at a node. So a flood fills neither the proxy's own
+// processors nor its connections to the nodes, which the other callers' calls and all events share.
+
+// gateSlack is more than a node's, so that the writes which wait for a node that has died leave room for the rest.
+const gateSlack = 30 * time.Millisecond
+
+func (p *Proxy) newGate() *quota.Gate {
+	return quota.NewGate(quota.GateOptions{Slack: gateSlack, State: func() (bool, bool) { return p.cluster.Waits(), p.cluster.Voterless() }})
+}
+
+// lineOf divides an address's share among its tokens, which a proxy cannot check.
+func (p *Proxy) lineOf(call *grpcserver.Call, cost int64) fair.Caller {
+	ctx, token := call.Hurried(), ""
+	for _, key := range [...]string{rpctypes.TokenFieldNameSwagger, rpctypes.TokenFieldNameGRPC} {
+		if tokens := incoming.Values(ctx, key); len(tokens) > 0 {
+			token = tokens[0]
+		}
+	}
+	return quota.CallerFor(p.frontend.Client(ctx).Address, token, cost)
+}
+
+func (p *Proxy) claimOf(call *grpcserver.Call, size int) fair.Claim {
+	cost, left := etcdapi.CostOfPut(size), patience
+	if deadline, ok := call.Hurried().Deadline(); ok {
+		left = min(left, time.Until(deadline))
+	}
+	return fair.Claim{Caller: p.lineOf(call, cost), Cost: cost, Left: quota.Useful(left)}
+}
+
+// screen is a grpcserver.Screen.
+func (p *Proxy) screen(call *grpcserver.Call, head []byte, size int) error {
+	return etcdapi.Screen(p.gate, call, head, func() fair.Caller { return p.lineOf(call, etcdapi.CostOfPut(size)) })
+}
+
+// respondInTurn is respond for a put.
+func (m method) respondInTurn(ctx context.Context, request proto.Message, intercept grpc.UnaryServerInterceptor) (any, error) {
+	call, began := grpcserver.CallOf(ctx), time.Now()
+	ticket := &quota.Ticket{Claim: m.claimOf(call, proto.Size(request)), Insists: !etcdapi.IsNew(call)}
+	if !m.gate.Await(ctx, ticket) {
+		err := rpctypes.ErrGRPCRequestTooManyRequests
+		if ticket.Insists { // of its earlier copies nothing is known
+			err = rpctypes.ErrGRPCTimeout
+		}
+		m.monitor.observeCall(m.path, began, err)
+		return nil, workarounds.ForWholeCall(ctx, nil, err)
+	}
+	response, err := m.respond(ctx, request, intercept)
+	m.gate.Leave(err == nil, ticket)
+	return response, err
+}
