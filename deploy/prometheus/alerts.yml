@@ -143,6 +143,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the watchers on {{ $labels.instance }} are behind"
 
+      - alert: CairnOverloaded
+        expr: rate(cairn_queue_dropped_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes that it has no time for"
+
       - alert: CairnClientsRefused
         expr: increase(cairn_limit_refusals_total[5m]) > 0
         labels: {severity: warning}

@@ -1,6 +1,8 @@
 # known-N34: in an overload, calls time out where they should be refused
 
-**Open.** **Found by** a review of what earlier pages had left, here [760](../760-the-queue-behind-the-door.md#what-is-left).
+**Fixed** by [one fair queue](../1060-one-fair-queue.md): a write waits where it can still be dropped, and is refused just before its deadline. The rest of this page is from before that.
+
+**Found by** a review of what earlier pages had left, here [760](../760-the-queue-behind-the-door.md#what-is-left).
 
 **How it shows.** A door before a cluster of 1,000 writes a second is offered 2,000. It lets in writes that must wait over 4 s. Package `client`, which refuses nothing itself, was not run again.
 

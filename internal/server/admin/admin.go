@@ -87,6 +87,7 @@ type Sources struct {
 	Values  func() history.ValueStats
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
+	Queue   func() quota.GateStats // may be nil
 	Records func(ctx context.Context) ([]head.Node, error)
 	// Calls, unless it is nil, counts the clients' calls.
 	Calls func() []grpcserver.Counts

@@ -90,6 +90,7 @@ func (out emitter) bucket(v *nodeState) {
 }
 
 func (out emitter) limits(v *nodeState) {
+	out.queue(v.queue)
 	for r, u := range v.usage {
 		flag := quota.Resource(r).Flag()
 		out.labelled("limit", "The limits on clients, by flag. One address may have three quarters.", float64(u.Limit), "flag", flag)
@@ -141,4 +142,14 @@ func oneIf(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (out emitter) queue(q quota.GateStats) {
+	out.gauge("queue_waiting", "Writes that wait their turn.", float64(q.Waiting))
+	out.gauge("queue_window", "The cost of the writes that may be under way at once, in small puts.", float64(q.Window))
+	out.gauge("queue_overloaded", "1 while writes beyond their callers' shares are refused at once.", oneIf(q.Overloaded))
+	out.emit(prometheus.CounterValue, "queue_wait_seconds_total", "How long writes have waited for their turns, all together.", q.Waited.Seconds(), nil)
+	for reason, writes := range map[string]int64{"overload": q.Refused, "deadline": q.Expired} {
+		out.emit(prometheus.CounterValue, "queue_dropped_total", "Writes that were refused without having had their turn.", float64(writes), prometheus.Labels{"reason": reason})
+	}
 }

@@ -29,6 +29,7 @@ type nodeState struct {
 
 	watches watch.Stats
 	usage   []quota.Usage
+	queue   quota.GateStats
 
 	calls            func() []grpcserver.Counts
 	history          func() history.Memory
@@ -66,6 +67,9 @@ func (s *Server) currentState() *nodeState {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
+		if sources.Queue != nil {
+			v.queue = sources.Queue()
+		}
 		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
 		if sources.Checkpoint != nil {
 			v.checkpointBytes, v.heldLogBytes = sources.Checkpoint()

@@ -77,6 +77,16 @@ func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(ad
 	return m
 }
 
+func (m *monitor) observeGate(gate *quota.Gate) {
+	auto := promauto.With(m.registry)
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "cairn_proxy_queue_waiting", Help: "Puts that wait their turn."},
+		func() float64 { return float64(gate.Stats().Waiting) })
+	auto.NewCounterFunc(prometheus.CounterOpts{Name: "cairn_proxy_queue_dropped_total", Help: "Puts that were refused without having had their turn."}, func() float64 {
+		s := gate.Stats()
+		return float64(s.Refused + s.Expired)
+	})
+}
+
 func (m *monitor) observeCall(method string, began time.Time, err error) {
 	m.calls.WithLabelValues(method, status.Code(err).String()).Observe(time.Since(began).Seconds())
 	if requestid.IsStopped(err) {

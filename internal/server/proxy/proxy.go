@@ -83,6 +83,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	p.frontend = frontend.New(config.API, p.interceptUnary, p.interceptStream)
 	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
 	p.gate = p.newGate()
+	p.monitor.observeGate(p.gate)
 	p.registerServices()
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
 	p.monitor.handle(p.frontend)

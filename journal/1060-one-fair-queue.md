@@ -1,0 +1,42 @@
+# One fair queue
+
+Decision: writes wait at their node or proxy in a line for each caller, behind a window that is sized by measurement. The leader's line follows the same rule. 2027-01-10.
+Replaces the doors of [670](670-a-door-for-overload.md) and [760](760-the-queue-behind-the-door.md), and the line of [57](57-overload.md).
+
+## The problem
+
+Four places judged overload: the node's door, its queue of costly writes, the proxy's door and the leader's line. Each had thresholds for who is modest and what is cheap, and only the first three knew callers.
+A door could refuse, but could not reorder. So whatever it let in stood in front of a modest client, in links, logs and the leader's line, which are all first come, first served.
+
+Beside a flood, a client without a user had 3% to 34% of its writes refused. Beside 2,000 callers that compared a prefix its p99 was 3 s. One hot key of 512 KiB filled the backlog, and took its median to a second.
+
+## The options
+
+| | |
+|---|---|
+| A fair line at the leader alone | The followers' links, the log's syncs and the followers' applying would still be full, and a refusal would cost a trip. Kept as the second stage, since only the leader knows its time and its backlog. |
+| A fixed number of writes under way | Any number that keeps 20,000 a second under 50 ms starves a cluster whose commits take 20 ms. |
+| Shrink the window when writes are late, as TCP Vegas does | After a failover every write is late, so it would shrink just when it is needed. |
+| **A window of the best recent rate, times the time of a write that meets no queue, as BBR has** | A stall leaves it as it was. It needs that time, which takes a probe while there is a queue. |
+| Deficit round robin | A newcomer waits a round, which is long in a crowd, unless it has a list of its own. |
+| **Start-time fair queueing** | A newcomer goes first with no special case. It takes a heap. |
+| Trust proxies, by a list or a certificate, to name their clients | One more setting, and a wrong one is a hole. |
+| **Two levels: a named client only divides the share of whoever names it** | Nobody need be trusted. A fleet behind one proxy counts as one caller against a direct flood. |
+
+## How it works
+
+- `fair.Queue` has the lines, and what each caller holds. A caller may hold three times what is free, so there is always room for one that holds less. The gate holds cost under way, and the leader bytes of the backlog's spare room.
+- The window is half as much again as the best rate of the last two seconds times a target, which is one and a half bases and 8 ms. Nodes probe for the base at the same second of the wall clock. Apart, each would take the others' queue for the base.
+- An overload is still told from a burst by a queue that goes on growing. But the queue is now ours, so it can be cut afterwards, and the trials of 670 are gone.
+- A compare of a large range is scanned beside the log. Only the keys that have changed since are compared again.
+
+## Wrong guesses
+
+All but the last two were found with the gate before a model of a cluster, in `gate_test.go`.
+
+- That a floor under the rate was harmless. On a cluster of 1,000 writes a second the floor made a queue, the queue was taken for the base, and the window grew to 10 s of work.
+- That a period in which the queue had once been empty shows the base. The first second of a flood is such a period.
+- That growth by half in each round trip is quick enough. With commits of 500 ms an honest load was found to be an overload first. The window now doubles while the writes that pass meet no queue.
+- That room for those who hold less is enough. When the window shrank below what was stuck behind a full backlog, nobody got in. Stuck writes now count only against their own caller.
+- That the leader's own writes stood in its line while the backlog was full. They waited outside, and all came first when there was room.
+- That a spare sixteenth of the backlog would be there. One large entry that fills the backlog can overshoot by as much, so the spare room begins where that ends.
