@@ -292,7 +292,7 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	if err := s.checkWritingTxn(ctx, &c, ops); err != nil {
 		return nil, err
 	}
-	w := new(write)
+	w := &write{began: time.Now()}
 	if w.Proposal, err = proposal(ctx, c); err != nil {
 		return nil, err
 	}
@@ -338,6 +338,9 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	}
 	var response *pb.TxnResponse
 	if !refused {
+		if response, err = s.awaitTurnToLose(ctx, w, v); response != nil || err != nil {
+			return response, err
+		}
 		response, err = s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
 			if state := s.history.Current(); revision < state.Compacted() && !state.ShowsCompacted(&w.Proposal, v) {
 				return nil, store.Compacted

@@ -72,7 +72,7 @@ type promptWrite struct {
 }
 
 func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time) *promptWrite {
-	w := &promptWrite{server: s, trip: trip{rpc: rpc, began: now}}
+	w := &promptWrite{server: s, trip: trip{rpc: rpc, began: now}, write: write{began: now}}
 	if !w.prepare(ctx) || s.allow(ctx, &w.write) != nil {
 		return nil
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/rivals"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history"
@@ -111,6 +112,7 @@ type Server struct {
 	health  *health.Server
 	renewer renewer
 	packer  packer
+	losers  rivals.Lines
 	tokens  *tokens
 	stale   atomic.Bool // see checkFreshness
 	// stalled is closed, and replaced, each time that checkBackend finds the node stuck.
@@ -160,6 +162,8 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)
 	s.packer.history, s.packer.billed, s.packer.idle = h, o.Zone != "", make(chan *trip)
+	s.packer.history, s.packer.billed = h, o.Zone != ""
+	s.losers.Version = s.modRevision
 	s.options, s.running = o, s.Running()
 	s.gate = s.newGate()
 	s.stalled.Store(new(make(chan struct{})))
