@@ -47,6 +47,6 @@ The outside test's miniature: 300 writes of 7 KB a second, with `--chunk-bytes 1
 
 ## What is left
 
-- A winner that has just started, or has long been without a leader, lists the unnamed chunks one after another. During a drain those can now be hundreds.
+- A winner that has just started, or has long been without a leader, walks the unnamed chunks, which in a drain can now be hundreds. It lists 64 folders at a time, so 300 of the fleet's take about 20 round trips. Chunks of over 16,000 small writes still take one each.
 - While the store is that slow, the spill is never empty. A change of `--replicas` or of the encryption key waits for that.
 - The bytes in flight are in memory, so a node of 8 GiB carries 128 MB a second with puts of 2 s.

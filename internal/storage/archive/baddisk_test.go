@@ -139,6 +139,32 @@ func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
 	}
 }
 
+// An earlier release laid its chunks out otherwise, and so does a node with other blocks.
+func TestAFileOfTheBacklogIsMendedThoughItComesOutWithOtherBytes(t *testing.T) {
+	l, disk := NewSpillingLeader(t)
+	c := l.Archive.Spilled().Chunks[1]
+	a := Reopen(l.Archive, func(o *Options) { o.BlockBytes = 1 })
+	keys := func() error {
+		return a.Keys(l.Ctx, a.Spilled(), c.After.Revision+1, c.Last.Revision, func([]byte, []Change) {})
+	}
+	if err := errors.Join(keys(), disk.Remove(spillDir+"/"+Must(disk.List(spillDir))[1])); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.ChunkRecords(l.Ctx, c, 0); err == nil {
+		t.Fatal("it has read a file that is gone")
+	}
+	a.MendSpill(func(head.Chunk) iter.Seq[[]entry.Record] {
+		return slices.Values([][]entry.Record{l.Records[c.After.Index:c.Last.Index]})
+	})
+	if mended := a.Spilled().Chunks[1]; a.SpillDamage() != nil || mended.Bytes == c.Bytes || mended.Omitted != c.Omitted {
+		t.Fatalf("%+v has become %+v: %v", c, mended, a.SpillDamage())
+	}
+	Must(a.ChunkRecords(l.Ctx, c, 0))
+	if err := errors.Join(keys(), a.SpillDamage()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestADirectoryWithoutAHeadTakesASavedLogButNoLeadersChunk(t *testing.T) {
 	l := NewLeader(t, Small, Policy{})
 	l.Run(1, 4)

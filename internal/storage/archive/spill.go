@@ -301,12 +301,12 @@ func (s *Spill) write(name string, object []byte) error {
 	return nil
 }
 
-// replace stores c anew from its records, unless c has been trimmed. If they have other
-// previous values loaded than c had, the chunk gets another name: see current.
+// replace stores c anew from its records, unless c has been trimmed. It may come out with other bytes, if an
+// earlier release wrote it, and with another name, if they have other previous values loaded: see current.
 func (s *Spill) replace(c head.Chunk, records []entry.Record, blockBytes int) error {
 	var p packer
 	mended := p.packChunk(s.keys, c.Cluster, spillEpoch, c.After, records, blockBytes).chunks[0].Chunk
-	if mended.Last != c.Last || mended.Omitted == c.Omitted && mended != c {
+	if mended.Last != c.Last {
 		return errors.New("the records do not make that chunk")
 	}
 	s.ioMu.Lock()
@@ -316,11 +316,13 @@ func (s *Spill) replace(c head.Chunk, records []entry.Record, blockBytes int) er
 	}
 	// Two files must never have the same entries. A crash before the rename leaves a damaged file, as before.
 	from, to := spillFile(objname.Chunk(c)), spillFile(p.name)
-	if err := s.store(filepath.Join(s.dir, from), p.object); err != nil || from == to {
+	if err := s.store(filepath.Join(s.dir, from), p.object); err != nil {
 		return err
 	}
-	if err := s.fs.Rename(filepath.Join(s.dir, from), filepath.Join(s.dir, to)); err != nil {
-		return err
+	if from != to {
+		if err := s.fs.Rename(filepath.Join(s.dir, from), filepath.Join(s.dir, to)); err != nil {
+			return err
+		}
 	}
 	s.mu.Lock()
 	chunks := slices.Clone(s.Chunks())

@@ -110,6 +110,7 @@ func (a *Archive) mendSpilled(object string, copies func(head.Chunk) iter.Seq[[]
 	if records == nil || a.opts.Spill.replace(rest[0], records, a.opts.BlockBytes) != nil {
 		return false
 	}
+	a.tables.remove(object)
 	a.opts.Logger.Warn("mended a damaged file of the backlog from another node's copy", "file", spillFile(object))
 	return true
 }

@@ -45,16 +45,36 @@ func (a *Archive) TraceTail(ctx context.Context, h *head.Head, beyond entry.Inde
 	return entry.Position{}, chunks, err
 }
 
+// A drain may leave hundreds of chunks unnamed, and each tells only where the next begins. So once a walk has taken
+// tailSteps listings, each further step lists tailLookahead thousands side by side, if chunks are short enough for that to help.
+const (
+	tailSteps     = 8
+	tailLookahead = 64
+)
+
 // listTail goes on from that listing to the thousand after the index, and to that after each chunk.
-func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index, listed []bucket.Object) (chunks []bucket.Object, err error) {
+func (a *Archive) listTail(ctx context.Context, h *head.Head, beyond entry.Index, listed []bucket.Object) (chunks []bucket.Object, _ error) {
 	thousands := slices.Compact([]entry.Index{thousandAfter(h.Tip.Index), thousandAfter(beyond)})
+	lists := map[entry.Index][]bucket.Object{thousands[0]: listed}
 	for i := 0; i < len(thousands); i++ {
-		if i > 0 {
-			if listed, err = a.List(ctx, thousandPrefix(h, thousands[i])); err != nil {
+		if _, known := lists[thousands[i]]; !known {
+			wanted := []entry.Index{thousands[i]}
+			if i >= tailSteps && thousands[i]-thousands[i-1] < tailLookahead/4 {
+				for n := range entry.Index(tailLookahead - 1) {
+					wanted = append(wanted, thousands[i]+1+n)
+				}
+			}
+			found, err := collect(ctx, a, wanted, func(ctx context.Context, n entry.Index) ([]bucket.Object, error) {
+				return a.List(ctx, thousandPrefix(h, n))
+			})
+			if err != nil {
 				return nil, err
 			}
+			for j, n := range wanted {
+				lists[n] = found[j]
+			}
 		}
-		for _, o := range listed {
+		for _, o := range lists[thousands[i]] {
 			l, ours := objname.Parse(o.Name)
 			if !ours || l.Writer > h.LastEpoch() || l.Writer < h.Tip.Epoch || l.Last <= h.Tip.Index {
 				continue
