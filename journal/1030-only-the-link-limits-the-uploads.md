@@ -33,6 +33,11 @@ The queue of uploads is now package `upload`, and holds no records. That ended `
 - **With chunks of 2 KB the heads filled the link.** Each was slower than the last, which let more chunks land, until one put took 15 s. So chunks under 16 KiB keep the old limit, and none is added while a head has used a quarter of the lease.
 - **A late head counted as an outage while the chunks were landing,** and writes that outran the link were excused. Now it is an outage only once nothing lands. What was spilled before that is excused afterwards, or the memory stayed full for over a second.
 
+## A story that had to change
+
+`TestABacklogDrainsThoughTheDisksOnlyKeepPaceWithTheWrites` got its spilled chunks of 1 KiB from the peers' window, which no longer bounds them. It now gets them from a small backlog, and its limits are the same.
+Its planted mistake, by which each spilled chunk called for the next, is gone. In twelve settings of the backlog and the disks it no longer kept a drain from ending, since chunks that fall behind are now spilled together.
+
 ## Runs
 
 The outside test's miniature: 300 writes of 7 KB a second, with `--chunk-bytes 168KiB --backlog-bytes 15MiB`, and five seconds of errors. The figures are writes confirmed a second, from 25 to 45 s later, in spans of five seconds. The machine was shared.

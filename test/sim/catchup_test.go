@@ -43,6 +43,9 @@ func tellOfCatchingUpFromTheSpill(t *testing.T, p plan, delay time.Duration) {
 		link.delay += delay
 		resume()
 		w.awaitService(serviceLimit, away)
+		for end := w.now + 3*second; w.now < end; w.runFor(ms) {
+			w.expect(!away.process.replica.Status().Restoring, "it has joined the stream, and does not copy again")
+		}
 		link.delay -= delay
 		heal()
 	})

@@ -44,6 +44,24 @@ func TestABucketThatIsSlowToAnswerSlowsNoWrite(t *testing.T) {
 	})
 }
 
+// The plan's limit on memory is what is checked.
+func TestADrainToASlowBucketFitsInMemory(t *testing.T) {
+	p := spillPlan(3)
+	p.config.Lease, p.config.BacklogBytes, p.valueBytes = 15*second, 512<<10, 4<<10
+	p.memoryBytes = p.memoryNeeded()
+	tellTimes(t, 2, p, func(w *world) {
+		w.awaitOutageLease()
+		heal := refusedPuts(w, nil)
+		w.runFor(30 * second)
+		heal()
+		leader := w.holder()
+		leader.weather.slowWrites = second
+		w.runFor(10 * second)
+		leader.weather.slowWrites = 0
+		w.awaitDrained()
+	})
+}
+
 func init() {
 	const story = "TestABucketThatIsSlowToAnswer"
 	mistakes = append(mistakes,

@@ -37,10 +37,8 @@ var outageMistakes = []mistake{
 	{name: "a short stall ends the rehearsal of a node's vote", story: "TestANodeWithShortStallsGetsItsVote", edits: []edit{
 		{"replication/protocol/voters.go", " || l.wanted.Contains(p.member)", ""}}},
 	{name: "the seeds miss a change without a rehearsal", search: "TestOutageSeeds", seed: 22, edits: []edit{noRehearsal}},
-	{name: "spilled chunks that failed are all sent again at once", search: "TestSuccessionSeeds", seed: 486, edits: []edit{
-		{"replication/upload/queue.go", "i > 0 && !q.fits(u.Size)", "i > 0 && q.inFlight > 0 && q.inFlight+u.Size > q.window"}}},
-	{name: "each spilled chunk calls for the next", story: "TestABacklogDrainsThoughTheDisks", edits: []edit{
-		{"replication/protocol/backlog.go", "l.spill.chunks[n-1].After.Index", "l.spill.chunks[n-1].Last.Index"}}},
+	{name: "the uploads of a drain are not bounded by the memory", story: "TestADrainToASlowBucketFits", edits: []edit{
+		{"replication/upload/queue.go", " && q.inFlight < q.source.HeldBytesMax()", ""}}},
 	{name: "without a quota a restore keeps all the writes in memory", story: "TestAFollowerInALongRestore", edits: []edit{
 		{"replication/replica/restore.go", "case !d.shelving && unshelved", "case a.Quota.MemoryBytes == 0:\ncase !d.shelving && unshelved"}}},
 	{name: "slow links empty the voters", story: "TestVotersThatSlowLinksHoldBack", edits: []edit{

@@ -248,7 +248,7 @@ func TestAFollowerInALongRestoreKeepsWithinItsMemory(t *testing.T) {
 func TestABacklogDrainsThoughTheDisksOnlyKeepPaceWithTheWrites(t *testing.T) {
 	p := outagePlan(3, time.Hour)
 	p.config.WindowBytes, p.config.FlushInterval, p.diskLatency, p.valueBytes = 2<<10, 10*second, 35*ms, 8
-	p.config.ChunkBytes = 1 << 10
+	p.config.BacklogBytes = 8 << 10 // for spilled chunks of 1 KiB
 	tellWithOutageLease(t, p, func(w *world) {
 		heal := refusedPuts(w, nil)
 		w.runFor(6 * second)

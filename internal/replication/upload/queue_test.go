@@ -15,6 +15,7 @@ const chunkBytes = 1 << 20
 type fakeSource struct {
 	*Queue
 	now   time.Duration
+	held  int64
 	puts  []*put
 	moved map[entry.Index]entry.Index // from the start of a chunk to where it now ends
 }
@@ -29,14 +30,14 @@ type put struct {
 func (p *put) land() { p.done(head.Chunk{After: p.After, Last: p.Last}, nil) }
 
 func newFake(headTook time.Duration) *fakeSource {
-	f := new(fakeSource)
+	f := &fakeSource{held: 1000 * chunkBytes}
 	f.Queue = New(Config{ChunkBytes: chunkBytes, WindowBytesMax: 1000 * chunkBytes, Timeout: 3 * time.Second, FlushInterval: time.Second}, f, entry.Position{}, headTook)
 	return f
 }
 
 func (f *fakeSource) Now() time.Duration        { return f.now }
 func (f *fakeSource) Backoff(int) time.Duration { return 0 }
-func (f *fakeSource) HeldBytesMax() int64       { return 1000 * chunkBytes }
+func (f *fakeSource) HeldBytesMax() int64       { return f.held }
 
 func (f *fakeSource) Find(s Span) Span {
 	if last, ok := f.moved[s.After.Index]; ok {
@@ -117,5 +118,20 @@ func TestAFailedChunkThatHasMovedToAnotherFileTakesTheLaterOnesAlong(t *testing.
 	f.puts[2].land()
 	if run := f.Landed(); len(run) != 1 || run[0].Last.Index != 15 || f.inFlight != 0 {
 		t.Errorf("%v have landed, and %d bytes are in flight", run, f.inFlight)
+	}
+}
+
+func TestChunksThatFailedAreSentAgainOnlyAsFarAsTheMemoryAllows(t *testing.T) {
+	f := newFake(0)
+	puts := f.fill()
+	for range 3 {
+		puts = f.round(puts, time.Second)
+	}
+	for _, p := range puts {
+		p.done(head.Chunk{}, errors.New("refused"))
+	}
+	f.held, f.puts = 3*chunkBytes, nil
+	if all := f.Resend(); all || len(f.puts) != 3 {
+		t.Errorf("%d of %d chunks are sent again, and not 3", len(f.puts), len(puts))
 	}
 }
