@@ -35,3 +35,8 @@ A seed found that a recruit first appended all of its memory to its log, 930 ent
 | Those of the ranges that have a `prev_kv` watcher, as in the prototype | Kubernetes' API server watches every prefix with `prev_kv`, so that is all 40 GB. It also needs a walk of the keys for each sweep, and a refill for each new range. |
 | None | Simplest, but every event with `prev_kv` of a key that is not hot waits for a voter, even in a store that would fit. |
 | **The new value of each change that had such a watcher, and what small reads fetch, oldest out first** | Bounded whatever is watched. It walks nothing and rewrites almost nothing: a marking that keeps no value is a generation. A watcher's first event for each key costs a round trip. |
+
+## What trying it found
+
+- **A change of the encryption key never ended.** A light node skipped `Prepare`, since it needs no spare segments, but that also writes the disk's key afresh. It now has its 32 MB of spares.
+- **A small node could be recruited,** if its disk was twice the live data. It would then have set the cluster's quota at just that data. It must now be about as large as a voter.

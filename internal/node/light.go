@@ -29,18 +29,24 @@ func (m *member) tendRole(s *protocol.Status) {
 		m.history.SetSeat(history.Seat{Index: i, Of: s.Head.Replicas})
 	}
 	if s.Light {
-		m.replica.HasRoom = m.hasDiskToVote(&s.Head)
+		var voters []capacity
+		for _, v := range append(head.Voters{s.Head.Holder}, s.Head.Voters...) {
+			if c, known := m.roster.capacity[v]; known {
+				voters = append(voters, c)
+			}
+		}
+		m.replica.HasRoom = hasRoomToVote(m.capacity(), voters, m.replica.Quota.Bytes)
 	} else if old := m.view.Load(); m.Protocol.Light && (old == nil || old.status.Light) {
 		m.history.KeepEveryValue()
 	}
 }
 
-// hasDiskToVote reports whether this node's disk is twice the live data, or about as large as one that votes.
-func (m *member) hasDiskToVote(h *head.Head) bool {
-	state, own := m.replica.Committed(), m.budget.diskBytes
-	return state != nil && own >= 2*state.Bytes() || slices.ContainsFunc(append(head.Voters{h.Holder}, h.Voters...), func(v head.Member) bool {
-		theirs := m.roster.capacity[v].diskBytes
-		return theirs > 0 && own >= theirs/10*9
+// hasRoomToVote reports whether a node is about as large as a voter. The smallest voter sets the quota, so a
+// smaller node could stop the writes, which is worse than an empty seat. A disk of twice the quota will do too.
+func hasRoomToVote(own capacity, voters []capacity, quotaBytes int64) bool {
+	return slices.ContainsFunc(voters, func(voter capacity) bool {
+		hasDisk := own.diskBytes >= voter.diskBytes/10*9 || own.diskBytes/2 >= quotaBytes
+		return hasDisk && own.memoryBytes >= voter.memoryBytes/10*9
 	})
 }
 

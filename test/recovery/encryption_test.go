@@ -344,6 +344,26 @@ func TestTheEncryptionKeyChangesUnderLoadOnlyOnceEveryNodeHasItAndTheOldOneCanTh
 	s.requireAllKept()
 }
 
+func TestALightNodeGetsEncryptedValuesAndHoldsUpNoChangeOfTheKey(t *testing.T) {
+	t.Parallel()
+	keys := crypttest.File(t, "old")
+	s := newEncryptedScene(t, keys, 2, "--delete-grace", "1s")
+	s.plant()
+	light, err := s.AddNode("--light")
+	s.must(errors.Join(err, s.AwaitReady(s.ctx)))
+	crypttest.Write(t, keys, "new", "old")
+	newKey := crypttest.Ring(t, "new").Current()
+	_, err = s.AwaitHead(s.ctx, "the old key to be retired", func(h head.Head) bool { return len(h.Encryption) == 1 && h.Encryption[0] == newKey })
+	s.must(err)
+	light.Kill()
+	crypttest.Write(t, keys, "new")
+	s.must(errors.Join(light.Start(), light.AwaitReady(s.ctx)))
+	response, err := clustertest.Client(t, light.ClientAddress).Get(s.ctx, fmt.Sprint(secretKey, secrets-1))
+	s.must(err)
+	metrics, err := light.Get(s.ctx, "/metrics")
+	s.must(errors.Join(err, mustMention(string(metrics), "values_from_peers_total 1"), mustMention(string(response.Kvs[0].Value), secretOfSize(secrets-1))))
+}
+
 func TestAHeadFromBeforeAChangeOfTheKeyIsCalledRolledBackAndCostsNoWrite(t *testing.T) {
 	t.Parallel()
 	keyFile := crypttest.File(t, "old")

@@ -123,11 +123,40 @@ func (t *Transport) Call(ctx context.Context, name string, question []byte) (ans
 			return answer, err
 		}
 	}
-	l, err := t.openLine(ctx, to)
+	l, err := t.awaitLine(ctx, to)
 	if err != nil {
 		return nil, err
 	}
 	return t.callOn(ctx, to, l, question)
+}
+
+// awaitLine leaves the handshake running if ctx ends, and its line to the next call. A caller that
+// gives a peer less time than a handshake takes would otherwise never get through.
+func (t *Transport) awaitLine(ctx context.Context, to lineEnd) (*line, error) {
+	if t.ctx == nil { // see CallOnce
+		return t.openLine(ctx, to)
+	}
+	type result struct {
+		*line
+		err error
+	}
+	opened := make(chan result)
+	go func() {
+		l, err := t.openLine(t.ctx, to)
+		select {
+		case opened <- result{l, err}:
+		case <-ctx.Done():
+			if err == nil {
+				t.lines.keep(to, l)
+			}
+		}
+	}()
+	select {
+	case r := <-opened:
+		return r.line, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (t *Transport) openLine(ctx context.Context, to lineEnd) (*line, error) {

@@ -3,10 +3,12 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestCallsTakeTurnsAndHoldUpNoStream(t *testing.T) {
@@ -118,3 +120,21 @@ func TestOnePeersCallsHoldUpNoOthers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAHandshakeOutlivesACallerThatGivesUp(t *testing.T) {
+	t.Parallel()
+	var d directory
+	a, b := d.start(t, "a"), d.start(t, "b")
+	connect(a, b)
+	ctx, giveUp := context.WithCancel(t.Context())
+	if giveUp(); !errors.Is(second(a.Call(ctx, "b", nil)), context.Canceled) {
+		t.Fatal("the call did not end with its context")
+	}
+	for began := time.Now(); a.lines.take(lineEnd{"b", b.Address}) == nil; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("no line is left for the next call")
+		}
+	}
+}
+
+func second(_ []byte, err error) error { return err }
