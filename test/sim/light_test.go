@@ -57,6 +57,16 @@ func TestOneLightNodeTakesTheSeatOfALostVoterInItsZone(t *testing.T) {
 	})
 }
 
+func TestALeaderWithNoVotersWaitsOnlyOneLeaseBeforeItRecruits(t *testing.T) {
+	tell(t, lightPlan(roomyLight, roomyLight), func(w *world) {
+		lost := w.others(w.holder())[:2]
+		rebuild := both(destruction(w, lost[0]), destruction(w, lost[1]))
+		w.runFor(w.config.Lease + 3*second/2)
+		w.expect(len(w.lightNodes()) == 0, "both are recruited")
+		rebuild()
+	})
+}
+
 func TestARecruitWritesOnlyWhatTheBucketLacks(t *testing.T) {
 	p := lightPlan(roomyLight)
 	p.config.WindowBytes, p.diskLatency = 2<<10, 30*ms
@@ -175,5 +185,5 @@ func init() {
 		mistake{name: "any light node is recruited", story: "TestALeaderSaysThatItsLightNodesAreTooSmall", edits: []edit{
 			{light, "p.ack.HasRoom && ", ""}}},
 		mistake{name: "a light node is recruited at once", story: "TestARollingRestartLeavesLightNodesLight", edits: []edit{
-			{light, "return 2 * c.Lease", "return 0"}}})
+			{light, "return 2 * l.Lease", "return 0"}}})
 }

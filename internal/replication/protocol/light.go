@@ -43,8 +43,13 @@ func (m *Machine) turnFullIfNeeded() {
 	m.disk.replace = m.disk.replace || m.disk.synced < m.disposableOnDisk()
 }
 
-// recruitAfter is long enough for a voter to restart.
-func (c *Config) recruitAfter() time.Duration { return 2 * c.Lease }
+// recruitAfter is long enough for a voter to restart. Without any, every write waits for the bucket, so there is more hurry.
+func (l *leader) recruitAfter() time.Duration {
+	if len(l.head.Voters) == 0 {
+		return l.Lease
+	}
+	return 2 * l.Lease
+}
 
 // recruitment is a leader's watch on the seats that only a light node could fill.
 type recruitment struct {
