@@ -162,7 +162,7 @@ func (s *Stream) trySend() bool {
 		return false
 	}
 	for s.take(); s.done < len(s.batch); s.finish() {
-		if r := &s.batch[s.done]; r.needsValues || r.isDropped() || !s.Shortcut.TrySend(r) {
+		if r := &s.batch[s.done]; r.needsValues || r.isDropped() || r.fillGaps() != nil || !s.Shortcut.TrySend(r) {
 			return false
 		}
 	}

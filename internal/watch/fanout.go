@@ -51,7 +51,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 		for _, i := range wanted {
 			owed = append(owed, changes[i].event(m.PrevKV, &loader))
 		}
-		loader.gaps.fill(g.helpersMax)
+		loader.gaps.fill()
 		return owed
 	}
 	g.next = record.Revision

@@ -28,12 +28,13 @@ type group struct {
 	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
 	// planBytesMax, if not 0, ends a plan with the record that takes its events past that.
-	planBytesMax int64
-	runBytes     int64 // see Options.runBytes
-	helpersMax   int   // goroutines that may help to unpack a plan's values
-	history      *history.History
-	shared       *sharedEvents
-	live         bool // it is the hub's own, and has only recent records
+	planBytesMax     int64
+	runBytes         int64 // see Options.runBytes
+	unfilledBytesMax int64
+	unfilled         unfilled
+	history          *history.History
+	shared           *sharedEvents
+	live             bool // it is the hub's own, and has only recent records
 
 	matching sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   rangeIndex
@@ -58,7 +59,7 @@ func (h *Hub) newGroup(next int64) *group {
 	return &group{
 		next:       next,
 		matchesMax: h.options.MatchesMax, runBytes: h.options.runBytes(), history: h.history, shared: &h.shared,
-		members: make(map[*watcher]*member), ranges: newRangeIndex(),
+		members: make(map[*watcher]*member), ranges: newRangeIndex(), unfilledBytesMax: unfilledStreams * h.options.StreamBytes,
 	}
 }
 
@@ -158,7 +159,6 @@ func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
 	defer g.matching.RUnlock()
 	p.records, p.added, p.compacted, p.count, p.bytes, p.oversize = records, g.added, compacted, 0, 0, false
 	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax, gaps: p.loader.gaps}
-	defer p.loader.gaps.fill(g.helpersMax)
 	for n, record := range records {
 		debts := len(p.debts)
 		if !g.matchRecord(p, record) {
@@ -229,6 +229,7 @@ func (g *group) overflows(p *matchList, record entry.Record) bool {
 
 // discard empties p for another use.
 func (p *matchList) discard() {
+	p.loader.gaps.forget() // which leaves their events to the collector
 	free(p.events)
 	clear(p.events)
 	clear(p.debts)
@@ -248,6 +249,8 @@ func (g *group) carryOut(p *matchList, offer offerFunc) (delivered int) {
 	if p.added != g.added {
 		panic("watch: a plan leaves out a member")
 	}
+	g.unfilled.trim(g.unfilledBytesMax)
+	g.unfilled.add(&p.loader.gaps)
 	if p.oversize {
 		g.deliverOversize(p.records[0], p.compacted, offer)
 	}

@@ -1,28 +1,31 @@
 package watch
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cairn-kv/cairn/internal/base/deque"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// A packed value is unpacked straight into its event, so a node unpacks only what its watchers want. An event
-// is first encoded with a gap, and a plan's gaps are filled together, before any of its events is offered.
+// A packed value is unpacked straight into its event, so a node unpacks only what its watchers want. An event is encoded and
+// queued with a gap, which its first sender fills. Those work side by side, where one goroutine would fall behind 30,000
+// writes a second. See journal/1071-watchers-at-the-target.md.
 
-const (
-	// helperBytes take about 50 µs to unpack, which is worth another core's waking.
-	helperBytes = 32 << 10
-	// liveHelpersMax cores help the hub. A pass needs none, since its plans are made side by side.
-	liveHelpersMax = 3
-)
+// unfilledStreams is how many times Options.StreamBytes a group leaves to senders. A gap keeps its record alive, and no outbox is charged for that.
+const unfilledStreams = 8
 
-// A gap is a packed value, and the places that wait for it: in one or both of its change's events.
+// A gap is a packed value, and the places that wait for it: in one or both of its change's events. It holds those until it is filled.
 type gap struct {
+	bytes  int64
+	once   sync.Once
+	filled atomic.Bool
+	err    error
+
 	kv      *entry.KeyValue
 	places  [2]place
 	scratch Event // has the packed bytes, or is nil
-	failed  bool
 }
 
 type place struct {
@@ -30,24 +33,54 @@ type place struct {
 	room  []byte
 }
 
-// gaps are those of some events that nobody else has seen.
-type gaps struct {
-	list  []gap
-	bytes int
+// fill returns once the gap is filled, by this goroutine or another.
+func (g *gap) fill() error {
+	if g == nil {
+		return nil
+	}
+	g.once.Do(func() {
+		var plain []byte
+		plain, g.err = g.kv.Value.AppendPlain(g.places[0].room[:0])
+		copy(g.places[1].room, plain)
+		for _, e := range [...]Event{g.places[0].event, g.places[1].event, g.scratch} {
+			if e != nil {
+				e.drop(1)
+			}
+		}
+		g.kv, g.places, g.scratch = nil, [2]place{}, nil
+		g.filled.Store(true)
+	})
+	return g.err
 }
 
-// add notes room for kv's value in e. There is none unless that is packed.
-func (g *gaps) add(kv *entry.KeyValue, e Event, room []byte) {
-	if room == nil {
-		return
-	}
-	for i := max(0, len(g.list)-2); i < len(g.list); i++ {
-		if other := &g.list[i]; other.kv == kv && other.places[1].event == nil {
-			other.places[1] = place{e, room}
-			return
+// fillGaps comes before r is sent. If it fails, r must not be.
+func (r *Response) fillGaps() error {
+	for _, e := range r.Events {
+		if err := cmp.Or(e.gaps[0].fill(), e.gaps[1].fill()); err != nil {
+			return err
 		}
 	}
-	g.list, g.bytes = append(g.list, gap{kv: kv, places: [2]place{{e, room}}}), g.bytes+len(room)
+	return nil
+}
+
+// gaps are those of some events that nobody else has seen.
+type gaps struct{ list []*gap }
+
+// add notes room for kv's value in e, and returns its gap. There is none unless that is packed.
+func (g *gaps) add(kv *entry.KeyValue, e Event, room []byte) *gap {
+	if room == nil {
+		return nil
+	}
+	e.holders.Add(1)
+	for _, other := range g.list[max(0, len(g.list)-2):] {
+		if other.kv == kv && other.places[1].event == nil {
+			other.places[1] = place{e, room}
+			return other
+		}
+	}
+	added := &gap{bytes: int64(len(room)), kv: kv, places: [2]place{{e, room}}}
+	g.list = append(g.list, added)
+	return added
 }
 
 // keep takes over a holder of scratch, which has kv's bytes, for as long as those are needed.
@@ -59,55 +92,40 @@ func (g *gaps) keep(kv *entry.KeyValue, scratch Event) {
 	}
 }
 
-// fill fills them all, with the help of up to so many other goroutines, and empties g.
-func (g *gaps) fill(helpersMax int) {
-	if helpers := min(helpersMax, g.bytes/helperBytes-1, len(g.list)-1); helpers > 0 {
-		fillSideBySide(g.list, helpers)
-	} else {
-		for i := range g.list {
-			g.list[i].fill()
-		}
+// fill fills them all, and empties g. A failure is left for the senders to find.
+func (g *gaps) fill() {
+	for _, each := range g.list {
+		_ = each.fill()
 	}
-	for i := range g.list {
-		g.list[i].finish()
-	}
+	g.forget()
+}
+
+func (g *gaps) forget() {
 	clear(g.list)
-	g.list, g.bytes = g.list[:0], 0
+	g.list = g.list[:0]
 }
 
-// fillSideBySide waits for the gaps, and not for the helpers. One that gets a core too late finds nothing to do.
-func fillSideBySide(list []gap, helpers int) {
-	var taken atomic.Int64
-	var unfilled sync.WaitGroup
-	unfilled.Add(len(list))
-	work := func() {
-		for i := taken.Add(1) - 1; i < int64(len(list)); i = taken.Add(1) - 1 {
-			list[i].fill()
-			unfilled.Done()
-		}
-	}
-	for range helpers {
-		go work()
-	}
-	work()
-	unfilled.Wait()
+// unfilled has the gaps that a group has left to senders, oldest first.
+type unfilled struct {
+	gaps  deque.Deque[*gap]
+	bytes int64
 }
 
-func (g *gap) fill() {
-	plain, err := g.kv.Value.AppendPlain(g.places[0].room[:0])
-	copy(g.places[1].room, plain)
-	g.failed = err != nil
+// add takes over those of a plan.
+func (u *unfilled) add(g *gaps) {
+	for _, each := range g.list {
+		u.gaps.Push(each)
+		u.bytes += each.bytes
+	}
+	g.forget()
 }
 
-// finish has the events of a value that cannot be unpacked refer to it. A stream
-// then fails to load that before it sends any of the response, and ends the watch.
-func (g *gap) finish() {
-	for _, p := range g.places {
-		if g.failed && p.event != nil {
-			p.event.previous = g.kv.Clone()
-		}
-	}
-	if g.scratch != nil {
-		g.scratch.drop(1)
+// trim forgets the first that are filled, and fills those that are beyond bytesMax.
+func (u *unfilled) trim(bytesMax int64) {
+	for u.gaps.Len() > 0 && (u.bytes > bytesMax || (*u.gaps.At(0)).filled.Load()) {
+		first := *u.gaps.At(0)
+		_ = first.fill()
+		u.gaps.DropFront(1)
+		u.bytes -= first.bytes
 	}
 }

@@ -26,7 +26,7 @@ func TestEachPackedValueIsUnpackedOnceIntoAllItsEvents(t *testing.T) {
 	if len(g.list) != 80 {
 		t.Errorf("80 values are to be unpacked %d times", len(g.list))
 	}
-	g.fill(liveHelpersMax)
+	g.fill()
 	for i := range got {
 		if !bytes.Equal(got[i].bytes, want[i].bytes) || got[i].needsValue() {
 			t.Fatalf("event %d is not what plain values give", i)
@@ -77,4 +77,33 @@ func TestAValueThatUnpacksWronglyEndsItsWatch(t *testing.T) {
 			r.t.Errorf("the stream ends with %v", err)
 		}
 	})
+}
+
+func TestTheHubLeavesUnpackingToSendersWithinABound(t *testing.T) {
+	const valueBytes, streamBytes = 8 << 10, 16 << 10
+	node := historytest.Start(t, historytest.Options{})
+	hub := NewHub(node.History, Options{StreamBytes: streamBytes})
+	hub.begin(node.Revision() + 1)
+	var streams []*Stream
+	value := bytes.Repeat([]byte("ab"), valueBytes/2)
+	for i := range 4 * unfilledStreams * streamBytes / valueBytes {
+		streams = append(streams, hub.NewStream())
+		hub.goLive(&watcher{Request: Request{Range: prefix(machine(i))}, stream: streams[i], next: hub.live.next})
+		kv := packedVersion(value, value)
+		kv.Key, kv.Lease = []byte(machine(i)), 0
+		e := &entry.Entry{Position: entry.Position{Revision: hub.live.next}, Body: entry.Body{Changes: []entry.KeyValue{*kv}}}
+		hub.deliver([]entry.Record{{Entry: e, Previous: make([]*entry.KeyValue, 1)}}, 0)
+	}
+	left := 0
+	for _, s := range streams {
+		if !s.queue[0].Events[0].gaps[0].filled.Load() {
+			left++
+		}
+		if r := &s.queue[0]; r.fillGaps() != nil || !bytes.HasSuffix(r.Events[0].bytes, value) {
+			t.Fatal("a sender does not get the value")
+		}
+	}
+	if want := 1 + unfilledStreams*streamBytes/valueBytes; left != want {
+		t.Errorf("%d values are left to senders, want %d", left, want)
+	}
 }
