@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -93,7 +94,7 @@ func AppendZstd(b, plain []byte, bytesMax int) (_ []byte, ok bool) {
 		return b, false
 	}
 	e.again = slices.Grow(e.again[:0], len(plain)+decoderSlackBytes)
-	if again, err := decoder.DecodeAll(e.frame.Bytes(), e.again); err != nil || !bytes.Equal(again, plain) {
+	if again, err := decode(e.frame.Bytes(), e.again); err != nil || !bytes.Equal(again, plain) {
 		return b, false
 	}
 	return append(b, e.frame.Bytes()...), true
@@ -125,12 +126,29 @@ func (e *encoder) encode(plain []byte) bool {
 	return err == nil && e.zstd.Close() == nil
 }
 
-// decoder gives up on a frame that its destination has no room for.
-var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(max(8, runtime.NumCPU())), zstd.WithDecodeAllCapLimit(true))
+// decoders give up on a frame that their destination has no room for. Each has a channel, so all are made outside any synctest bubble.
+var decoders = func() (all []*zstd.Decoder) {
+	for range 2 * max(4, runtime.NumCPU()) {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+		all = append(all, d)
+	}
+	return all
+}()
+
+var dealt atomic.Uint32
+
+// nearDecoders gives a processor the decoder that it had last, whose tables are in its cache. One that two have is used in turn.
+var nearDecoders = sync.Pool{New: func() any { return decoders[dealt.Add(1)%uint32(len(decoders))] }}
+
+func decode(frame, into []byte) ([]byte, error) {
+	d := nearDecoders.Get().(*zstd.Decoder)
+	defer nearDecoders.Put(d)
+	return d.DecodeAll(frame, into)
+}
 
 // UnZstd reports whether frame has filled just plain.
 func UnZstd(plain, frame []byte) bool {
-	out, err := decoder.DecodeAll(frame, plain[:0:len(plain)])
+	out, err := decode(frame, plain[:0:len(plain)])
 	if err != nil || len(out) != len(plain) {
 		return false
 	}
