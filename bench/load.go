@@ -39,6 +39,7 @@ type visit struct {
 	rates      []float64
 	generators int64
 	usePackage bool
+	asTarget   bool
 	shared     int
 }
 
@@ -47,6 +48,9 @@ func loadCommand() *cobra.Command {
 	cmd := v.command("load", "Play the workload against servers that are already running", func(ctx context.Context) error {
 		for i := range v.endpoints {
 			v.endpoints[i] = strings.TrimPrefix(v.endpoints[i], "http://")
+		}
+		if v.asTarget {
+			v.load.Fleet, v.load.FillInBatches = v.load.Fleet.WithChurn(), true
 		}
 		if v.usePackage {
 			v.load.Connect = func() (load.Conn, error) { return clientKind{connect: packageClient}.dial(v.endpoints) }
@@ -77,6 +81,8 @@ func loadCommand() *cobra.Command {
 	// This spares a server that no proxy can front a packet for each delivery: it is for the relay, on a network that drops
 	// packets. It is off because a fleet's machines have a connection each. See journal/646-ten-times-in-three-zones.md.
 	f.IntVar(&v.shared, "shared-connections", 0, "put all calls and streams on so many connections to each endpoint, as a proxy would")
+	// This gives several machines the target's traffic. It is off so that figures compare with the fleet's. See journal/1082-the-target-on-nine-machines.md.
+	f.BoolVar(&v.asTarget, "target", false, "write as the target does: 7 KB in the mean, with keys that come and go")
 	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints", "shared-connections")
 	return cmd
 }
