@@ -104,7 +104,7 @@ func TestOneCommandNamesTheCulpritOfEachIncident(t *testing.T) {
 		`USER\n.* hot\n.* lister\n.* modest\n`, `ADDRESS\n.* 127.0.0.1\n`, `PREFIX\n.* /tenants/hot/\n.* /tenants/lister/junk/\n`, `KEY\n.* /tenants/hot/key\n`)
 	requireMatches(t, cairn(t, append(asRoot, "top", "--by", "events")...), ` /tenants/modest/key$`)
 	requireMatches(t, cairn(t, append(asRoot, "du")...), `^ *2.9 MB +42 +all under ""`, `^ *2.9 MB +40 +/tenants/lister/junk/$`)
-	requireMatches(t, cairn(t, append(asRoot, "status")...), `^voters +n0 n1 n2 `)
+	requireMatches(t, cairn(t, append(asRoot, "status")...), `^voters +n0 n1 n2 `, `^settings +--retention 2h0m0s,`)
 
 	asModest := []string{"--endpoints", nodes[0].ClientAddress, "--user", "modest:modest"}
 	own := cairn(t, append(asModest, "top")...) + cairn(t, append(asModest, "du", "/tenants/modest/")...)

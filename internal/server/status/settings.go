@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
@@ -16,8 +17,6 @@ type Settings struct {
 	DeleteGraceSeconds   float64   `json:"delete_grace_seconds"`
 	OutageLeaseSeconds   float64   `json:"outage_lease_seconds"`
 	Dissent              []Dissent `json:"dissent"`
-
-	periods head.Periods
 }
 
 // A Dissent is one flag of a node that has not stopped cleanly.
@@ -28,7 +27,7 @@ type Dissent struct {
 
 func settingsOf(h *head.Head, records []head.Node) Settings {
 	p := h.Keep.Periods
-	s := Settings{h.Keep.Decided, p.Retention.Seconds(), p.RestorePeriod.Seconds(), p.DeleteGrace.Seconds(), p.OutageLease.Seconds(), []Dissent{}, p}
+	s := Settings{h.Keep.Decided, p.Retention.Seconds(), p.RestorePeriod.Seconds(), p.DeleteGrace.Seconds(), p.OutageLease.Seconds(), []Dissent{}}
 	for _, record := range records {
 		if record.Left || record.Settings == (head.Settings{}) {
 			continue
@@ -40,10 +39,14 @@ func settingsOf(h *head.Head, records []head.Node) Settings {
 	return s
 }
 
+func duration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
+}
+
 func (s *Settings) writeRows(w io.Writer) {
 	if s.Decided {
 		fmt.Fprintf(w, "settings\t--retention %v, --restore-period %v, --delete-grace %v, --outage-lease %v\n",
-			s.periods.Retention, s.periods.RestorePeriod, s.periods.DeleteGrace, s.periods.OutageLease)
+			duration(s.RetentionSeconds), duration(s.RestorePeriodSeconds), duration(s.DeleteGraceSeconds), duration(s.OutageLeaseSeconds))
 	} else {
 		fmt.Fprintln(w, "settings\tnone yet: all history is kept, whatever --retention says, until the nodes are running")
 	}
