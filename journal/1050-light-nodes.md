@@ -41,3 +41,4 @@ A seed found that a recruit first appended all of its memory to its log, 930 ent
 - **A change of the encryption key never ended.** A light node skipped `Prepare`, since it needs no spare segments, but that also writes the disk's key afresh. It now has its 32 MB of spares.
 - **A small node could be recruited,** if its disk was twice the live data. It would then have set the cluster's quota at just that data. It must now be about as large as a voter.
 - **A leader with no quorum waited two leases too.** One seed of 3,000 then took over a minute to mend: a hung request, the old lease, and that wait. It now waits one.
+- **The cache was bounded in bytes alone.** With values of 300 bytes, 3 GB is ten million entries of its index, whatever the node's memory. It now bounds their number too.

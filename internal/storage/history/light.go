@@ -15,6 +15,8 @@ import (
 const (
 	// generations is into how many parts the cache is cut by age.
 	generations = 8
+	// The cache's index is in memory, and values may pack to almost nothing. So it holds one for so much of Options.KeysBytes.
+	keysBytesPerValue = 256
 	// A larger load is a page of a list, which would only push out what is needed.
 	cachedLoadBytesMax = 128 << 10
 )
@@ -50,7 +52,11 @@ func (h *History) KeepEveryValue() {
 // tendLightly keeps the cache within Options.LightBytes for as long as the node is light, or until ctx ends.
 func (h *History) tendLightly(ctx context.Context) {
 	cache, generationBytes := h.options.Values, h.options.LightBytes/generations
-	size := func() int64 { stats := cache.Stats(); return stats.DiskBytes + stats.MemoryBytes }
+	valueBytesMin := h.options.LightBytes / max(h.options.KeysBytes/keysBytesPerValue, 1)
+	size := func() int64 {
+		stats := cache.Stats()
+		return max(stats.DiskBytes+stats.MemoryBytes, stats.Values*valueBytesMin)
+	}
 	var markings []*values.Marking // a sweep by the first forgets what was put before it
 	var sizeAtMarking int64
 	for h.light.Load() && wait.Sleep(ctx, upkeepInterval) == nil {

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func (p *pair) Values(ctx context.Context, _ string, kvs []*entry.KeyValue) ([][
 
 func startPair(t *testing.T, other historytest.Options) *pair {
 	p := &pair{noise: rand.NewChaCha8([32]byte{})}
-	other.Peers, other.RecentBytes, other.KeysBytes, other.Forgetful = p, smallRecentBytes, 64<<20, true
+	other.Peers, other.RecentBytes, other.KeysBytes, other.Forgetful = p, smallRecentBytes, cmp.Or(other.KeysBytes, 64<<20), true
 	p.full = historytest.Start(t, historytest.Options{RecentBytes: smallRecentBytes, KeysBytes: 64 << 20, Forgetful: true, Values: values.Options{MemoryBytes: 64 << 20}})
 	p.other = historytest.Start(t, other)
 	time.Sleep(200 * time.Millisecond) // or the index would need the bucket, and records would linger for it
@@ -132,6 +133,18 @@ func TestALightNodeKeepsTheNewestValuesWithinItsBound(t *testing.T) {
 		}
 		if fetched := p.load(t, p.other.History.Current(), 0, 399); fetched > 0 {
 			t.Errorf("%d of the newest 4 MB were fetched", fetched)
+		}
+	})
+}
+
+func TestALightNodeKeepsNoMoreValuesThanItsMemoryCanIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startPair(t, historytest.Options{LightBytes: 1 << 30, KeysBytes: 400 * 256, Values: values.Options{MemoryBytes: 64 << 20}})
+		for range 10 {
+			p.write(100, 300, func(int) bool { return true })
+		}
+		if stats := p.other.History.ValueStats(); stats.Values > 400 || stats.Values < 200 {
+			t.Errorf("%+v", stats)
 		}
 	})
 }
