@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cairn-kv/cairn/internal/base/ordered"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -291,10 +292,18 @@ func (a *Archive) recordsIn(ctx context.Context, chunks []head.Chunk, after entr
 func chunkBytes(c head.Chunk) int64 { return c.Bytes }
 
 // decodeChunk returns c's records. Their entries are fit for a state to keep. Only
-// the blocks tell how much memory that takes, so chunks are decoded one at a time.
+// the blocks tell how much memory that takes, so chunks are decoded one at a time, and their blocks side by side.
 func (a *Archive) decodeChunk(c head.Chunk, blocks []Packed) (all []entry.Record, err error) {
-	decode := func(b Packed) ([]entry.Record, error) { return b.Records(nil) }
-	if err := a.walkChunk(c, blocks, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
+	decoded := map[int64][]entry.Record{} // by their blocks' offsets
+	decode := func(_ context.Context, b Packed) (func(), error) {
+		records, err := b.Records(nil)
+		return func() { decoded[b.Offset] = records }, err
+	}
+	limits := ordered.Limits{Items: min(a.opts.Parallelism, decodersMax)}
+	if err := ordered.Run(context.Background(), limits, blocks, nil, decode, func(keep func()) error { keep(); return nil }); err != nil {
+		return nil, err
+	}
+	if err := a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return decoded[b.Offset], nil }, func(r entry.Record) { all = append(all, r) }); err != nil {
 		return nil, err
 	}
 	return all, nil
