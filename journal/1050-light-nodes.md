@@ -42,3 +42,4 @@ A seed found that a recruit first appended all of its memory to its log, 930 ent
 - **A small node could be recruited,** if its disk was twice the live data. It would then have set the cluster's quota at just that data. It must now be about as large as a voter.
 - **A leader with no quorum waited two leases too.** One seed of 3,000 then took over a minute to mend: a hung request, the old lease, and that wait. It now waits one.
 - **The cache was bounded in bytes alone.** With values of 300 bytes, 3 GB is ten million entries of its index, whatever the node's memory. It now bounds their number too.
+- **A recruit that crashed threw its values away,** since the leader had dropped it before it was back, and fetched them all again 30 s later. A light node now keeps a large cache for four leases.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -59,6 +60,10 @@ func (h *History) tendLightly(ctx context.Context) {
 	}
 	var markings []*values.Marking // a sweep by the first forgets what was put before it
 	var sizeAtMarking int64
+	began, heldBytes := time.Now(), int64(0) // see Options.LightGrace
+	if size() > h.options.LightBytes {
+		heldBytes = size()
+	}
 	for h.light.Load() && wait.Sleep(ctx, upkeepInterval) == nil {
 		if h.Current() == nil || !h.light.Load() { // one that was a voter turns full as it starts, and needs its cache
 			continue
@@ -67,7 +72,10 @@ func (h *History) tendLightly(ctx context.Context) {
 		if len(markings) == 0 || before-sizeAtMarking >= generationBytes {
 			markings, sizeAtMarking = append(markings, cache.Mark()), before
 		}
-		if h.audit.refused.Swap(false) || before > h.options.LightBytes-generationBytes {
+		if time.Since(began) >= h.options.LightGrace {
+			heldBytes = 0
+		}
+		if h.audit.refused.Swap(false) || before-heldBytes > h.options.LightBytes-generationBytes {
 			markings[0].Sweep(ctx)
 			markings, sizeAtMarking = markings[1:], sizeAtMarking-max(before-size(), 0)
 		}

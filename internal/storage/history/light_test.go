@@ -149,6 +149,20 @@ func TestALightNodeKeepsNoMoreValuesThanItsMemoryCanIndex(t *testing.T) {
 	})
 }
 
+func TestANodeThatRestartsLightKeepsItsFullCacheUntilItMayHaveBeenRecruited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startPair(t, historytest.Options{Values: values.Options{Dir: t.TempDir()}})
+		p.write(100, 50<<10, nil)
+		time.Sleep(time.Second)
+		p.other.RestartLight(1 << 20)
+		for _, want := range []int64{100, 0} {
+			if time.Sleep(40 * time.Second); p.other.History.ValueStats().Values != want {
+				t.Errorf("it has not %d values: %+v", want, p.other.History.ValueStats())
+			}
+		}
+	})
+}
+
 // beginListAt gives a first page at one node, and tells the other.
 func beginListAt(at, told *history.History) (revision int64) {
 	state := at.Current()

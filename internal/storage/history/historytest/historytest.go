@@ -97,7 +97,7 @@ func (n *Node) Restart() {
 	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
-		LightBytes: n.options.LightBytes,
+		LightBytes: n.options.LightBytes, LightGrace: time.Minute,
 	})
 	n.History.SetPeers(n.options.Peers)
 	n.Flush()
@@ -107,6 +107,12 @@ func (n *Node) Restart() {
 	h := n.History
 	running.Go(func() { h.Run(ctx) })
 	n.stop = func() { cancel(); running.Wait() }
+}
+
+// RestartLight is Restart with that LightBytes.
+func (n *Node) RestartLight(bytes int64) {
+	n.options.LightBytes = bytes
+	n.Restart()
 }
 
 // Background calls run with a context that ends with the test, which waits for it.
