@@ -119,6 +119,28 @@ func TestNoCallFailsInAnOutageThatOutgrowsTheLeaseAndTheMemory(t *testing.T) {
 	}
 }
 
+// It skips ahead to the end of the files, so all that it was away for must then be served from those.
+func TestAFollowerThatHasCopiedTheBacklogServesItsHistoryWithoutTheBucket(t *testing.T) {
+	tr := begin(t, setup{keepHistory: true, flags: append(spillFlags(), "--recent-bytes", "50000")})
+	leader, away := tr.leader(), tr.follower()
+	tr.beginOutage(emulator.OutageSilence)
+	tr.awaitMoreSpilled(leader)
+	then, err := clustertest.Client(t, away.ClientAddress).Get(tr.patience(), "", clientv3.WithPrefix())
+	tr.must(err)
+	away.Pause()
+	tr.awaitMoreSpilled(leader)
+	tr.awaitMoreSpilled(leader)
+	away.Resume()
+	tr.awaitWrites(tr.cluster.Nodes()...)
+	if !strings.Contains(away.Log(), "restored from the backlog") {
+		t.Error("it has caught up without copying")
+	}
+	tr.requireReplay(then)
+	tr.settle()
+	tr.awaitDrained()
+	tr.judge()
+}
+
 // The value caches keep being damaged, so large values too must come from the spill.
 func TestABacklogOnTheDisksSurvivesItsLeader(t *testing.T) {
 	parallel(t)
