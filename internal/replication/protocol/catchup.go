@@ -54,11 +54,11 @@ func (m *Machine) copySpill() {
 	if c.from == "" || m.now < c.retryAt || !m.maySpill() {
 		return
 	}
-	from := c.from
+	from, epoch := c.from, c.epoch
 	m.spill.writing = true
 	c.cancel = m.env.CopySpilled(from, m.storedTip(), func(copied []head.Chunk, more bool, err error) {
 		c.cancel, c.arrived, m.spill.writing = nil, copied, len(copied) > 0
-		if c.from != from {
+		if c.from != from || c.epoch != epoch { // it was cancelled
 			return
 		}
 		if err != nil && !c.warned {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -161,17 +162,26 @@ func (s *storedIdentity) move() head.Move {
 
 // readIdentity returns what is stored, beside ErrCopy if that does not hold here.
 func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (storedIdentity, error) {
-	h, hadOne, err := getHead(ctx, a)
-	if err != nil {
-		return storedIdentity{}, err
+	var (
+		h                       head.Head
+		s                       storedIdentity
+		hadOne                  bool
+		err, headErr, anchorErr error
+	)
+	sideBySide(a, func() { h, hadOne, headErr = getHead(ctx, a) }, func() { s, err = getIdentity(ctx, a, cluster) })
+	if headErr != nil {
+		return storedIdentity{}, headErr
 	}
-	s, err := getIdentity(ctx, a, cluster)
+	if err == nil && s.ID == 0 && hadOne { // only one that is missing after that head was read has been lost
+		s, err = getIdentity(ctx, a, cluster)
+	}
 	if err == nil && s.ID == 0 {
 		s, err = explainNoIdentity(ctx, a, cluster, hadOne)
 	}
 	if err == nil && s.ID != 0 && s.MovedTo == "" {
-		s.closing, err = readClosing(ctx, a, cluster, s.ID)
-		s.MovedTo = s.closing.To
+		var closing head.Move
+		sideBySide(a, func() { closing, err = readClosing(ctx, a, cluster, s.ID) }, func() { anchorErr = s.checkAnchor(ctx, a) })
+		s.closing, s.MovedTo = closing, closing.To
 	}
 	if s.head = h; s.move().To != "" && (err == nil || errors.Is(err, ErrCopy)) {
 		return s, fmt.Errorf("%w to %s", ErrMoved, s.move().To)
@@ -182,7 +192,20 @@ func readIdentity(ctx context.Context, a *archive.Archive, cluster uint64) (stor
 	if s.Location != location(a) {
 		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)
 	}
-	return s, s.checkAnchor(ctx, a)
+	return s, anchorErr
+}
+
+// sideBySide makes two reads in one round trip, since a voter that restarts waits for them.
+func sideBySide(a *archive.Archive, first, second func()) {
+	if a.Options().Parallelism == 1 {
+		first()
+		second()
+		return
+	}
+	var reading sync.WaitGroup
+	reading.Go(first)
+	second()
+	reading.Wait()
 }
 
 // checkAnchor returns ErrCopy unless a has the very object that s names.
