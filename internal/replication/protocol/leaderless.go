@@ -118,8 +118,10 @@ func (m *Machine) chaseHead() {
 	}
 }
 
-func (m *Machine) eligible() bool {
-	return !m.Light && !m.restore.needed && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
+func (m *Machine) eligible() bool { return !m.restore.needed && m.eligibleOnceRestored() }
+
+func (m *Machine) eligibleOnceRestored() bool {
+	return !m.Light && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
 }
 
 // mustFlush reports whether only a leader can give the bucket this node's last entries. Without voters no log is saved.

@@ -31,7 +31,8 @@ func (m *Machine) petitionLeader(v *leaderless) {
 
 // side returns how many nodes without a leader this one could lead, itself included.
 func (m *Machine) side() int {
-	if following := m.standsBy() && m.restore.reached != 0; !following && !m.eligible() {
+	following := m.standsBy() && m.restore.reached != 0 // its restores are short
+	if !m.eligibleOnceRestored() || m.restore.needed && !following {
 		return 0
 	}
 	count := 1
