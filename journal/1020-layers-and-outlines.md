@@ -33,6 +33,23 @@ They also pay in a quiet cluster, which takes a snapshot for its count of chunks
 So the period is not fixed. A snapshot is due once the chunks weigh as much as the store, and four times what it would write. That caps its share at 0.25 for any traffic, size and rate, and the fleet gets whole snapshots
 without being told. Finding the cost takes a walk over the keys, which is repeated only when the last answer could be afforded, and the chunks have grown by a sixteenth.
 
+## Measured
+
+`go test ./bench/archive -run - -bench Uploads -benchtime 1x -scale 0.2 -turnover 7`, with `-hot 0.1` for the second row. It runs the real maintainer and formats in simulated time, on 0.8 GB,
+over whole periods. Uploads are for each byte of new packed values. One run each, since only bytes are counted.
+
+| traffic | stores between snapshots | chunks and indexes | snapshots | outlines | **all** | read by a node without values: mean; worst |
+|---|---|---|---|---|---|---|
+| the fleet's | 3.6 | 1.185 | 0.267 | 0.036 | **1.49** | 4.0; 6.1 |
+| a tenth of the keys | 0.9 | 1.181 | 0.127 | 0.025 | **1.33** | 1.5; 1.6 |
+
+The first 64 MiB of a snapshot are free, which is why these periods are under 4 and 1.
+
+**The price is the start from the bucket alone.** With the fleet's traffic it reads four times what it keeps, where the old period of 1.2 stores read 2 to 2.5 times. No design in the model gives both 1.5 and twice the bare download.
+A node that has peers fills from them, so this is paid when all disks are lost, and by a restore. The same longer run of chunks is read at each start of `cairn backup`, and by the last node to stop.
+
+For a while a chunk's weight counted packed bytes and a snapshot's plain ones. The first run of this benchmark showed it, with 9.5 stores between snapshots.
+
 ## A layer is an earlier snapshot
 
 900 had an outline and separate objects for values. As built, nothing new is stored: a snapshot's parts have all keys and only the newer values, and a layer is an earlier snapshot, whole.
@@ -57,11 +74,11 @@ A whole snapshot healed everything, from the nodes' caches, whether or not anybo
 | Both lines are damaged and only one is known. A repair on the other would let the last copy's node leave. | A repair builds on nothing, and a layered snapshot under way starts again. | `TestARepairBuildsOnNothingSinceTheOtherLineMayBeLostToo` |
 | Thinning, the floor or damage leaves only one line. | Two neighbours are thinned together, the floor waits, and a whole snapshot is due at once. | `TestThinningKeepsTheEndsAndLeavesNoNeighboursThatShare`, `TestADamagedLineIsBegunAgainAndItsLayersAreFoundByTheChecks` |
 | A deleted secret stays for ever in a layer whose other values never change. I saw this only after the rest had landed. | A line ends after a day. That costs two whole snapshots a day, where a quiet cluster took about fifty. | `TestADeletedValueLeavesTheBucketThoughItsLayerStaysMostlyLive` |
-| A layer rots. The slow read went by name, and would have chased new objects for ever. | It reads what has waited longest, in both lines. | `TestRotInALayerOfEitherLineIsFoundThoughNewerObjectsComeFasterThanTheyAreRead` |
+| A layer rots unseen. | The same day bounds that. Before it, I had the slow read take the oldest objects of both lines first. That doubled an idle cluster's downloads, and was taken out again. | `TestALayerThatRotsUnseenIsReplacedWithinADay` |
 | A daily backup meets the same line each time. | It then copies the other line too, and keeps two snapshots that share nothing. | `TestRunsThatAlwaysMeetOneLineStillLeaveTwoCopies` |
 | A single node's bucket is on its own disk, whose quota allows for whole snapshots. | It gets neither layers nor outlines between snapshots. | `TestABucketThatHasASizeGetsNoLayersOrOutlines` |
 
-Nine of these guards were taken out one at a time. Three tests still passed, since another mechanism covered for the guard, and were made stricter.
+Nine guards were taken out one at a time. Three tests still passed, since another mechanism covered for the guard, and were made stricter.
 `TestLayeredSeeds` has cold keys: of 200 runs, 95 met a layer, 40 several and 181 an outline. It catches five planted mistakes. A sixth, deleting an outline that is being written,
 needs an outline of several parts, and has a unit test instead.
 
@@ -70,7 +87,7 @@ directly, since a loader now sees only those with large values.
 
 ## Outlines
 
-One is due after half as many entries as there are keys, so a write pays for two keys however large the store is. At ten times that is every 100 s, where a restore used to replay up to 12,000,000 entries.
+One is due after half as many entries as there are keys, so a write pays for two keys however large the store is. It waits for at least 2,000,000, so the fleet itself writes one between two snapshots, which is 0.3% of its puts. At ten times it is every 100 s, where a restore used to replay up to 12,000,000 entries.
 A store of small values gets none, since its outline is its snapshot, and keeps the old bound.
 
 A node without a checkpoint now restores while it checks its bucket, which took 2.4 s of round trips in which nothing was loaded. The head that it goes by is unchecked, so the state is only a candidate, like a checkpoint's.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
@@ -24,8 +22,7 @@ import (
 // were deleted or overwritten. Bytes that change inside the store show only to a read.
 //
 // The *essential* objects are those that hold the present state: the newest snapshot with its layers, and the chunks
-// after it. They are listed in every round, and slowly read. The layers that the next snapshot may build on are read too, since
-// a damaged one would be passed on. The rest hold only history, and are only listed.
+// after it. They are listed in every round, and slowly read. The rest hold only history, and are only listed.
 
 const (
 	// checkInterval separates the rounds. At S3's prices their three listings cost $1.30 a month.
@@ -45,7 +42,6 @@ type expected struct {
 	object
 	bytes     int64 // or 0 if unknown
 	essential bool
-	lasting   bool   // the next snapshot may build on it
 	keys      extent // what a restore reads of it
 }
 
@@ -80,14 +76,10 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 	if err != nil {
 		return nil, err
 	}
-	var lasting []head.Snapshot
-	if base, found := layers.OtherLine(m.Snapshots); found && base.Weight >= int64(a.opts.PartBytes) {
-		lasting = base.Chain()
-	}
 	for _, s := range head.WithLayers(snapshots) {
-		essential, lasts := slices.ContainsFunc(newest.Chain(), s.Is), slices.ContainsFunc(lasting, s.Is)
+		essential := slices.ContainsFunc(newest.Chain(), s.Is)
 		layouts := make([]partLayout, 1+s.Parts) // the first stands for the meta
-		if (essential || lasts) && !a.knownHarm().has(s) {
+		if essential && !a.knownHarm().has(s) {
 			if t, err := a.contents(ctx, s); err == nil {
 				copy(layouts[1:], t.parts)
 			} else if !IsDamage(err) {
@@ -96,7 +88,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		}
 		for i, name := range objname.SnapshotObjects(s) {
 			l := layouts[i]
-			all = append(all, expected{snapshotObject(s, name), l.bytes, essential, lasts, extent{name, l.keysAt, l.bytes - l.keysAt}})
+			all = append(all, expected{snapshotObject(s, name), l.bytes, essential, extent{name, l.keysAt, l.bytes - l.keysAt}})
 		}
 	}
 	for _, c := range chunks {
@@ -107,7 +99,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssentia
 		if hasSummaries(c) {
 			keys.offset, keys.bytes = c.Summary, c.Footer-c.Summary
 		}
-		all = append(all, expected{chunkObject(c), c.Bytes, c.Last.Index > newest.At.Index, false, keys})
+		all = append(all, expected{chunkObject(c), c.Bytes, c.Last.Index > newest.At.Index, keys})
 	}
 	indexes, err := a.indexes(ctx, m)
 	for _, x := range indexes {
@@ -230,10 +222,9 @@ type Checker struct {
 	dueAt   time.Time
 	skips   int // rounds until everything is listed again
 	seen    Stock
-	// waiting has the turn at which each object was first seen or last read, and credit is how many bytes more may be.
-	waiting map[string]int
-	turn    int
-	credit  int64
+	// scrubbed is the name of the last object that was read, and credit how many bytes more may be.
+	scrubbed string
+	credit   int64
 }
 
 // NewChecker returns a Checker that reports to a's Options.Damaged, and to its Maintainer.
@@ -259,29 +250,24 @@ func (c *Checker) Step(ctx context.Context, h head.Head) error {
 	if c.skips--; c.skips < 0 {
 		c.skips = len(all) / objectsPerRound
 	}
-	return a.readObjects(ctx, c.nextToScrub(all), expected.whole)
+	return a.readObjects(ctx, c.nextToScrub(essentials(all)), expected.whole)
 }
 
-// nextToScrub returns this round's share of the objects: those that have waited longest. Most are replaced
-// before their turn comes, and must not keep it from the layers, which last for a day.
+// nextToScrub returns this round's share of the objects, going round them by name.
 func (c *Checker) nextToScrub(objects []expected) (share []expected) {
-	objects = slices.DeleteFunc(objects, func(e expected) bool { return !e.essential && !e.lasting || !fits(c.seen[e.name], e.bytes) })
+	objects = slices.DeleteFunc(objects, func(e expected) bool { return !fits(c.seen[e.name], e.bytes) })
+	slices.SortFunc(objects, func(x, y expected) int { return strings.Compare(x.name, y.name) })
 	var total int64
-	c.turn++
-	waiting := make(map[string]int, len(objects))
 	for _, e := range objects {
-		total, waiting[e.name] = total+e.bytes, cmp.Or(c.waiting[e.name], c.turn)
+		total += e.bytes
 	}
-	slices.SortFunc(objects, func(x, y expected) int {
-		return cmp.Or(waiting[x.name]-waiting[y.name], strings.Compare(x.name, y.name))
-	})
-	c.waiting, c.credit = waiting, min(c.credit, 0)+max(scrubBytesMin, total/int64(scrubPeriod/checkInterval))
-	c.turn++
-	for _, e := range objects {
+	c.credit = min(c.credit, 0) + max(scrubBytesMin, total/int64(scrubPeriod/checkInterval))
+	next := max(0, slices.IndexFunc(objects, func(e expected) bool { return e.name > c.scrubbed }))
+	for _, e := range slices.Concat(objects[next:], objects[:next]) {
 		if c.credit <= 0 || len(share) == scrubObjectsMax {
 			break
 		}
-		share, waiting[e.name] = append(share, e), c.turn
+		share, c.scrubbed = append(share, e), e.name
 		c.credit -= c.seen[e.name].Bytes
 	}
 	return share

@@ -243,25 +243,18 @@ func TestARepairBuildsOnNothingSinceTheOtherLineMayBeLostToo(t *testing.T) {
 	}
 }
 
-func TestRotInALayerOfEitherLineIsFoundThoughNewerObjectsComeFasterThanTheyAreRead(t *testing.T) {
-	for _, busy := range []bool{false, true} {
-		l := layered(t, oneAtATime)
-		l.Policy.RestorePeriod = 24 * time.Hour // so that the floor's reading finds nothing
-		leadAgain(l)
-		var found bool
-		l.Archive.Tune().Damaged = func(string) { found = true }
-		c := NewChecker(l.Archive)
-		other, _ := layers.OtherLine(l.Latest.Snapshots)
-		for round := 0; !found; round++ {
-			l.Now = l.Now.Add(CheckInterval)
-			if Must(0, c.Step(l.Ctx, l.Latest.Head)); round == 20 {
-				rot(l, objname.Part(other.Chain()[0], 0))
-			} else if round == 60 {
-				t.Fatalf("busy: %t; it is not found", busy)
-			}
-			if busy {
-				l.Run(5, 1)
-			}
+func TestALayerThatRotsUnseenIsReplacedWithinADay(t *testing.T) {
+	l := layered(t, oneAtATime)
+	l.Policy.RestorePeriod = 2 * layers.AgeMax // so that the floor's reading finds nothing
+	leadAgain(l)
+	for _, s := range l.Latest.Snapshots[len(l.Latest.Snapshots)-2:] {
+		rot(l, objname.Part(s.Chain()[0], 0))
+	}
+	l.Now = l.Now.Add(layers.AgeMax)
+	for range 2 {
+		s := runUntilASnapshot(l)
+		if _, err := l.ReadValues(l.Reader(), head.Manifest{Floor: s.At, Tip: s.At, Snapshots: []head.Snapshot{s}}, AllKeys(l.States[s.At.Index])); err != nil {
+			t.Error(err)
 		}
 	}
 }

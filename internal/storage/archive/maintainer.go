@@ -60,7 +60,7 @@ type Policy struct {
 
 const (
 	defaultSnapshotChunks = 1024
-	defaultOutlineEntries = 1_000_000 // about a second of a restore
+	defaultOutlineEntries = 2_000_000 // about two seconds of a restore
 	defaultFoldChunks     = 16
 )
 

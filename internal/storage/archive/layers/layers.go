@@ -20,7 +20,8 @@ import (
 const (
 	// SnapshotsMax bounds those that the head names.
 	SnapshotsMax = 8
-	// AgeMax is how long a line lasts. A value that has been deleted must leave the bucket in the end, though its neighbours never change.
+	// AgeMax is how long a line lasts. A value that has been deleted must leave the bucket in the end, though its
+	// neighbours never change. And a layer that has rotted unseen is then replaced as soon as the checks would have read it.
 	AgeMax = 24 * time.Hour
 	// keysBetweenYields is about a millisecond of weighing.
 	keysBetweenYields = 16 << 10
