@@ -7,12 +7,10 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The store makes a bidder wait only for what is left of the head's second. See journal/970-trying-the-stores.md.
 func TestOneWriteASecondToANameNeedNotCostAFailoverASecond(t *testing.T) {
-	known.SlowBug(t, "stores-1", "the middle failover took")
 	tr := begin(t, setup{})
 	var took []time.Duration
 	for range 3 {

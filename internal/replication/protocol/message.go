@@ -32,6 +32,7 @@ type Append struct {
 	Ailing    bool // the leader cannot write to the bucket
 	Adrift    bool // the leader reaches neither its voters nor the bucket
 	Putting   bool // a put of the head is in doubt, so the follower's copy may be stale
+	NamesRest bool // the store takes one write a second to a name
 	Standing  MemberState
 	Line      Line
 }

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -31,8 +33,16 @@ func (m *Machine) giveNotice() {
 	}
 	m.noticed, m.bidVoters, m.record.Bids = 0, m.head.Voters, 0
 	m.noticeSerial, m.noticeAt = m.record.Serial+1, m.now
-	if holderHeard {
+	if holderHeard && !m.namesRest {
 		m.record.Bids, m.record.Serial = m.bidEpoch(), m.noticeSerial
+	}
+}
+
+// judgeNames takes in how a copy of a winner's record has failed. A store that takes one write a second to a name, as GCS
+// and R2 do, turns away those that lose. A notice would there hold up the record of the win for longer than the trip that it saves.
+func (m *Machine) judgeNames(err error) {
+	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || errors.Is(err, bucket.ErrConditionFailed) {
+		m.namesRest = throttled
 	}
 }
 

@@ -37,6 +37,7 @@ type ownRecord struct {
 	noticeSerial uint64      // of the first record that gives notice of a bid with those voters
 	noticeDue    MonoTime    // while a put that gives notice is under way, when to stop waiting for it
 	noticed      entry.Epoch // every version since that notice has told of the bid, or of the win
+	namesRest    bool        // as the last winner found: see judgeNames
 }
 
 type recordPut struct {
@@ -92,7 +93,16 @@ func (m *Machine) putRecord() {
 	if m.recordAwaited() {
 		copies = m.Hedge
 	}
-	hedge(copies, func(done func(head.NodeVersion, error)) { m.env.PutNode(record, done) }, func(stored head.NodeVersion, err error) {
+	ofWin := m.leader != nil && !m.leader.opened()
+	send := func(done func(head.NodeVersion, error)) {
+		m.env.PutNode(record, func(stored head.NodeVersion, err error) {
+			if ofWin {
+				m.judgeNames(err)
+			}
+			done(stored, err)
+		})
+	}
+	hedge(copies, send, func(stored head.NodeVersion, err error) {
 		switch {
 		case put.over:
 		case err != nil:
@@ -152,9 +162,18 @@ func (m *Machine) recordLanded(put *recordPut, stored head.NodeVersion) {
 	if m.recorded != record.Serial {
 		m.recorded, m.changedAt = record.Serial, m.now
 	}
-	m.refreshAt = m.now + max(m.BucketTimeout, min(m.now-m.changedAt, 4*m.Lease, refreshMax))
+	m.refreshAt = m.now + m.refreshPause()
 	m.stored = stored
 	m.broadcast(&Recorded{stored})
+}
+
+// refreshPause grows with the age of the record. Where names rest it is long at once, since the record of a win would wait behind a refresh.
+func (m *Machine) refreshPause() time.Duration {
+	pause := min(4*m.Lease, refreshMax)
+	if !m.namesRest {
+		pause = min(pause, m.now-m.changedAt)
+	}
+	return max(m.BucketTimeout, pause)
 }
 
 // recordAwaited reports whether clients may be waiting for the record, and the bucket took the last one.
