@@ -228,13 +228,13 @@ var aloneMistakes = []mistake{
 	{name: "a node confirms from its disk beside others", story: "TestANodeConfirmsFromItsDiskOnlyWhileItIsAlone", edits: []edit{
 		{"replication/protocol/alone.go", "return alone && ", "return (alone || true) && "}}},
 	{name: "the only voter vouches for reads without its lease", story: "TestTheOnlyVoterServesNothingOnceItsLeaseHasLapsed", edits: []edit{
-		{"replication/protocol/readindex.go", "len(voters) == 1 && !l.unrivalled()", "false"}}},
+		{"replication/protocol/readindex.go", "regimeOf(voters) == onlyVoter && !l.unrivalled()", "false"}}},
 	{name: "the only voter has an outage lease", story: "TestTheOnlyVoterServesNothingOnceItsLeaseHasLapsed", edits: []edit{
-		{"replication/protocol/outage.go", "len(l.head.Voters) < 2 ||", "len(l.head.Voters) == 0 ||"}}},
+		{"replication/protocol/outage.go", "l.regime() != quorumMode ||", "l.regime() == bucketMode ||"}}},
 	{name: "the only voter's successor does not wait for its lease", story: "TestATwinOfTheOnlyVoter", edits: []edit{
 		{"replication/protocol/alone.go", ` == "" && m.leaseOver()`, ` == ""`}}},
 	{name: "one voter's disk closes an epoch for any node", story: "TestNoOtherNodeTakesOverOnTheWord", edits: []edit{
-		{"replication/protocol/takeover.go", "case len(h.Voters) == 1:", "case len(h.Voters) == 1 && m.isOnlyVoter(h):"}}},
+		{"replication/protocol/takeover.go", "case regimeOf(h.Voters) == onlyVoter:", "case regimeOf(h.Voters) == onlyVoter && m.isOnlyVoter(h):"}}},
 	{name: "an empty disk succeeds the only voter", story: "TestTheOnlyVoterWaitsOnADisk/is_new", edits: []edit{
 		{"replication/protocol/alone.go", `return "is new, damaged or an old copy"`, `return ""`}}},
 	{name: "a disk that was rolled back succeeds the only voter", story: "TestTheOnlyVoterWaitsOnADisk/has_been", edits: []edit{

@@ -143,7 +143,7 @@ func init() {
 	const petition, leaderless = "replication/protocol/petition.go", "replication/protocol/leaderless.go"
 	mistakes = append(mistakes,
 		mistake{name: "a leader gives way to nodes that cannot seal", search: "TestCutSeeds", seed: 20, edits: []edit{
-			{petition, "(len(l.head.Voters) == 0 || p.record.Closed == l.head.Voters.Sum())", "!l.quorumActiveIn(l.head.Voters)"},
+			{petition, "(l.regime() == bucketMode || p.record.Closed == l.head.Voters.Sum())", "!l.quorumActiveIn(l.head.Voters)"},
 			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.uploads.HeadTook())", "l.now + l.Lease"}}},
 		mistake{name: "a leader gives way to a side that is no larger", search: "TestCutSeeds", seed: 2, edits: []edit{
 			{petition, "p.record.Side <= heard || ", ""}}},

@@ -61,7 +61,7 @@ func init() {
 		mistake{name: "a node without a leader leaves at once", story: story, edits: []edit{
 			{"replication/protocol/stepdown.go", "!m.bucketHasLog()", "m.vacancy == nil"}}},
 		mistake{name: "without voters, a node leaves at once", story: "TestANodeThatIsCutOffDoesNotLeave", edits: []edit{
-			{"replication/protocol/stepdown.go", "v != nil && (", "v != nil && (len(m.head.Voters) == 0 || "}}},
+			{"replication/protocol/stepdown.go", "v != nil && (", "v != nil && (m.regime() == bucketMode || "}}},
 		mistake{name: "a standby that is stopping does not take over", story: "TestAStandbyTakesOverInOrderToLeave", edits: []edit{
 			{"replication/protocol/leaderless.go", " || m.mustFlush()", ""}}},
 		mistake{name: "a standby waits out a dead leader's lease", story: "TestAStandbyLeavesAtOnce", edits: []edit{

@@ -71,7 +71,7 @@ var mistakes = []mistake{
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
-		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || l.regime() == bucketMode || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 142, edits: []edit{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
@@ -284,14 +284,14 @@ var mistakes = []mistake{
 	{name: "a lease that is not announced vouches for a read", story: "TestALeaderWithoutVotersAnswersNoReadByAHead", edits: []edit{
 		{"replication/protocol/announce.go", "l.now < l.claimed.leaseEnd", "l.leased()"}}},
 	{name: "a head waits for the last one's record", story: "TestWithoutVotersARecordGoesUpBeside", edits: []edit{
-		{"replication/protocol/announce.go", "len(next.Voters) == 0 && !l.stopped", "false"}}},
+		{"replication/protocol/announce.go", "regimeOf(next.Voters) == bucketMode && !l.stopped", "false"}}},
 	{name: "the lease is renewed only by a head that is announced", story: "TestALeaderThatLosesItsQuorumGoesOnWriting", edits: []edit{
 		{"replication/protocol/witness.go", "l.leaseEnd = m.put.firstSent + v.Lease", ""},
 		{"replication/protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
 	{name: "a leader in doubt waits for a read from before", story: "TestALeaderThatComesIntoDoubt", edits: []edit{
 		{"replication/protocol/lease.go", " && r.sent >= m.leaderDoubted()", ""}}},
 	{name: "voters that are far behind are waited for", story: "TestHeadsDoNotWaitForVoters", edits: []edit{
-		{"replication/protocol/lead.go", "return len(l.head.Voters) > 0 && l.waited(", "return false && l.waited("}}},
+		{"replication/protocol/lead.go", "return l.regime() != bucketMode && l.waited(", "return false && l.waited("}}},
 	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
 		{"replication/protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{

@@ -17,7 +17,7 @@ func init() {
 		mistake{name: "a leader that was away reads only the records", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
 			{traces, "rest = m.traces(1, true)", ""}}},
 		mistake{name: "a leader that has just heard its voters looks for no successor", story: "TestALeaderThatWasAwayHaltsAtItsSuccessorsChunks", edits: []edit{
-			{traces, "len(h.Voters) == 0 && l.unrivalled()", "l.backed()"}}},
+			{traces, "regimeOf(h.Voters) == bucketMode && l.unrivalled()", "l.backed()"}}},
 		mistake{name: "a candidate looks only once it has won", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{
 			{traces, "rest = []request{", "_ = []request{"}}},
 		mistake{name: "a node that starts looks for no successor", story: "TestAStandbyThatWasAwayDoesNotTakeOverPastASuccessorsChunks", edits: []edit{

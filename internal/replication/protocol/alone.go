@@ -37,13 +37,13 @@ func (l *leader) votesAlone() bool {
 
 // quorumBacks reports whether a quorum of the head's voters is answering, and shows by that that it has no successor.
 func (l *leader) quorumBacks() bool {
-	return l.quorumActiveIn(l.head.Voters) && (len(l.head.Voters) > 1 || l.unrivalled())
+	return l.quorumActiveIn(l.head.Voters) && (l.regime() == quorumMode || l.unrivalled())
 }
 
 // describeDisk returns the Disk for a head that this leader is about to put.
 func (l *leader) describeDisk(next *head.Head) head.Disk {
 	switch {
-	case len(next.Voters) != 1:
+	case regimeOf(next.Voters) != onlyVoter:
 		return head.Disk{}
 	case next.Voters[0] != l.Self:
 		return next.Disk // from an earlier epoch, and soon to be replaced
@@ -78,7 +78,7 @@ func (m *Machine) holderExited() bool {
 
 // isOnlyVoter reports whether the only voter of h is some process of this node.
 func (m *Machine) isOnlyVoter(h *head.Head) bool {
-	return len(h.Voters) == 1 && h.Voters[0].Name == m.Self.Name
+	return regimeOf(h.Voters) == onlyVoter && h.Voters[0].Name == m.Self.Name
 }
 
 // diskFault says why this disk may lack writes that an earlier process of this node confirmed as the only voter, or returns "".

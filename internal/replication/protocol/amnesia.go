@@ -71,7 +71,7 @@ func (m *Machine) disown(epoch entry.Epoch) {
 
 // disowned reports whether this process must leave takeovers to the other voters. An entry of a later epoch follows all that it forgot.
 func (m *Machine) disowned() bool {
-	return m.forgotten != 0 && m.log.last().Epoch <= m.forgotten && len(m.head.Voters) > 1
+	return m.forgotten != 0 && m.log.last().Epoch <= m.forgotten && m.regime() == quorumMode
 }
 
 // contradicts reports whether a would replace an entry of its own epoch, which may have been confirmed.

@@ -175,7 +175,7 @@ func (l *leader) unrivalled() bool { return l.now < l.claimed.leaseEnd }
 // heard reports whether the head with that counter is announced. No read is needed
 // while an earlier one keeps every rival from bidding.
 func (l *leader) heard(a *announcement, counter uint64) bool {
-	return l.told.Counter >= counter && len(l.head.Voters) == 0 && l.unrivalled() || l.announce(a, counter)
+	return l.told.Counter >= counter && l.regime() == bucketMode && l.unrivalled() || l.announce(a, counter)
 }
 
 func (l *leader) goBy(c claim) {
@@ -192,14 +192,14 @@ func (l *leader) announceClaim() {
 // announcesLater reports whether next is taken in before it is announced, so that its record goes
 // up beside the put of the head after it. That is so where each write waits for both.
 func (l *leader) announcesLater(next *head.Head) bool {
-	return len(l.head.Voters) == 0 && len(next.Voters) == 0 && !l.stopped
+	return l.regime() == bucketMode && regimeOf(next.Voters) == bucketMode && !l.stopped
 }
 
 // mayAdopt reports whether this leader may take in a head of its own that has a witness.
 // One that names the same voters, and no entry that they lack, need not be announced.
 func (l *leader) mayAdopt(n *landing) bool {
 	voters := l.head.Voters
-	same := len(voters) > 0 && slices.Equal(voters, n.Voters) && n.Award == l.head.Award
+	same := regimeOf(voters) != bucketMode && slices.Equal(voters, n.Voters) && n.Award == l.head.Award
 	switch {
 	case n.unwitnessed:
 	case l.stopped, same && (n.Tip == l.head.Tip || l.quorumIndex(voters) >= n.Tip.Index):
@@ -220,7 +220,7 @@ func (l *leader) mayAdopt(n *landing) bool {
 // vouchedSinceTold reports whether the voters make up for records that are late or refused. If they had not
 // sealed the epoch after this leader's record had landed, any rival bids later still, and so finds that record.
 func (l *leader) vouchedSinceTold(n *landing) bool {
-	if n.seenAt == 0 || l.now < n.seenAt+l.ProgressTimeout || !l.win.announced || len(l.head.Voters) < 2 {
+	if n.seenAt == 0 || l.now < n.seenAt+l.ProgressTimeout || !l.win.announced || l.regime() != quorumMode {
 		return false
 	}
 	if n.toldProbe == 0 {

@@ -51,7 +51,7 @@ func (l *leader) becomeCaretaker() *caretaker {
 	if l.put != nil {
 		named = l.put.head.Tip
 	}
-	sealable := !slices.ContainsFunc(sets, func(voters head.Voters) bool { return len(voters) < 2 })
+	sealable := !slices.ContainsFunc(sets, func(voters head.Voters) bool { return regimeOf(voters) != quorumMode })
 	if !l.serving() || l.unclaimed() || !sealable || named.Index > l.committed || !l.hasReadLease() {
 		return nil
 	}

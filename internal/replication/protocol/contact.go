@@ -36,7 +36,7 @@ func (l *leader) glance() {
 
 // hearsVoters reports whether a quorum answers, whatever the state of this node's disk. Without voters the lease does as well.
 func (l *leader) hearsVoters() bool {
-	if len(l.head.Voters) == 0 {
+	if l.regime() == bucketMode {
 		return l.leased()
 	}
 	return l.quorumIs(l.live)

@@ -64,7 +64,7 @@ func (m *Machine) HoldsDisk() bool { return m.now < m.disk.heldUntil }
 
 // awaitsPredecessor reports whether a voter that ran on this disk may still be vouching for reads.
 func (m *Machine) awaitsPredecessor() bool {
-	return m.now < m.disk.sharedUntil && len(m.head.Voters) > 1 && slices.ContainsFunc(m.head.Voters, func(v head.Member) bool {
+	return m.now < m.disk.sharedUntil && m.regime() == quorumMode && slices.ContainsFunc(m.head.Voters, func(v head.Member) bool {
 		return v != m.Self && slices.Contains(m.remembered, v.Incarnation)
 	})
 }
@@ -79,5 +79,5 @@ func (l *leader) disksBackedWithin(d time.Duration) bool {
 			holders++
 		}
 	}
-	return len(l.head.Voters) < 2 || holders >= l.head.Quorum
+	return l.regime() != quorumMode || holders >= l.head.Quorum
 }

@@ -61,7 +61,7 @@ func (l *leader) mayUpload() bool {
 
 // urgent reports whether someone is waiting for the bucket.
 func (l *leader) urgent() bool {
-	if l.draining || l.change != nil && len(l.change.voters) == 0 || l.backlogBytes() > l.BacklogBytes/2 {
+	if l.draining || l.change != nil && regimeOf(l.change.voters) == bucketMode || l.backlogBytes() > l.BacklogBytes/2 {
 		return true
 	}
 	committed := max(l.committed, l.opening-1)
@@ -69,7 +69,7 @@ func (l *leader) urgent() bool {
 		return false
 	}
 	// A new leader's followers get a moment to answer.
-	return len(l.head.Voters) == 0 || l.waited(committed) >= l.ProgressTimeout/2 || !l.quorumActive() && l.now >= l.since+l.Heartbeat
+	return l.regime() == bucketMode || l.waited(committed) >= l.ProgressTimeout/2 || !l.quorumActive() && l.now >= l.since+l.Heartbeat
 }
 
 // ailing reports whether this leader has for long been unable to renew its lease or to
@@ -115,7 +115,7 @@ func (l *leader) flush() {
 // head itself, and so be confirmed by one put rather than two. A node that is
 // stopping cuts no such chunks: see shedInline.
 func (l *leader) fitsInHead() bool {
-	if len(l.head.Voters) > 0 || l.departure.requested || l.cut() == l.log.last() || len(l.spill.chunks) > 0 {
+	if l.regime() != bucketMode || l.departure.requested || l.cut() == l.log.last() || len(l.spill.chunks) > 0 {
 		return false
 	}
 	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut().Index)

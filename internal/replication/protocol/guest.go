@@ -37,7 +37,7 @@ func (m *Machine) Admit(v head.Version) {
 // takesGuests reports whether the head has missed a renewal, in a cluster that is meant to outlast that.
 func (m *Machine) takesGuests() bool {
 	h := &m.head
-	return m.Succession != SuccessionOff && m.halt == nil && len(h.Voters) > 1 && (m.guest || m.now >= m.headSince+h.Lease/3+m.lateAfter(0))
+	return m.Succession != SuccessionOff && m.halt == nil && regimeOf(h.Voters) == quorumMode && (m.guest || m.now >= m.headSince+h.Lease/3+m.lateAfter(0))
 }
 
 // Lends returns the head for a guest of that name, if this node may lend it a state. A leader has other work, and

@@ -126,7 +126,7 @@ func (m *Machine) eligibleOnceRestored() bool {
 
 // mustFlush reports whether only a leader can give the bucket this node's last entries. Without voters no log is saved.
 func (m *Machine) mustFlush() bool {
-	return len(m.head.Voters) == 0 && !m.record.Left && m.holdsThrough().Compare(m.head.Tip) > 0
+	return m.regime() == bucketMode && !m.record.Left && m.holdsThrough().Compare(m.head.Tip) > 0
 }
 
 // leaderLostAt returns since when this node has been without a leader, or 0.
@@ -183,7 +183,7 @@ func (m *Machine) anyStands() bool {
 // agreed reports whether enough voters have lost the leader for sealing to work.
 func (m *Machine) agreed(v *leaderless) bool {
 	holder := m.find(m.holder().Name)
-	if len(m.head.Voters) == 0 || m.led == m.epoch || m.hasStatus(holder, true) && holder.resigned == m.epoch {
+	if m.regime() == bucketMode || m.led == m.epoch || m.hasStatus(holder, true) && holder.resigned == m.epoch {
 		return true
 	}
 	seals := m.head.Seals()
@@ -218,7 +218,7 @@ func (m *Machine) timeToDropVoter() MonoTime {
 	puts := m.BucketTimeout * 2 / 3 // of a chunk and then the head; with the defaults, 2 s
 	// A read of the records and of the head may come first. The last put of this node's record was the fastest of several copies.
 	puts = max(puts, min(8*(m.landedAt-m.landedSent), 2*m.BucketTimeout))
-	if len(m.head.Voters) == 2 {
+	if isPair(m.head.Voters) {
 		return 2*m.commonSilence + puts
 	}
 	return 2*m.commonSilence + m.BucketTimeout + puts
@@ -295,13 +295,13 @@ func (m *Machine) waitingFor() string {
 		return "the network: " + m.head.Holder.Name + " renews its lease, but it and this node do not hear each other. " +
 			"Check this node's --peer-advertise, and that no other process has its --name. " +
 			"Its log says if a peer has another release, or a certificate that is refused"
-	case m.Light && len(m.head.Voters) == 0 && !m.anyHearsLeader(false) && !m.anyStands():
+	case m.Light && m.regime() == bucketMode && !m.anyHearsLeader(false) && !m.anyStands():
 		return "a node without --light, since only such a one can lead: start or reconnect the full nodes"
 	case m.anyHearsLeader(false):
 		return "the network: other nodes still hear " + m.head.Holder.Name
-	case len(m.head.Voters) == 0:
+	case m.regime() == bucketMode:
 		return "the lease of " + m.head.Holder.String() + " to run out"
-	case len(m.head.Voters) == 1:
+	case m.regime() == onlyVoter:
 		return m.waitingForOnlyVoter()
 	}
 	a := m.vacancy.attempt

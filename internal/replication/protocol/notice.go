@@ -77,20 +77,17 @@ func (m *Machine) noticeOnItsWay() bool { return m.now < m.noticeDue }
 func (l *leader) announcedByNotice() bool {
 	w := &l.win
 	return w.afterNotice && l.noticed == l.epoch && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow &&
-		l.othersSaw.Check(&l.head.Head) == nil && (!l.quorumOutlivesLeader() || l.hasQuorum())
+		l.othersSaw.Check(&l.head.Head) == nil && (!hasSpareVoter(&l.head.Head) || l.hasQuorum())
 }
 
-// quorumOutlivesLeader reports whether a winner can have a quorum without its predecessor.
-func (l *leader) quorumOutlivesLeader() bool { return len(l.head.Voters) > l.head.Quorum }
-
-// followed reports whether a quorum has taken in this leader's win. It will follow no other winner of the epoch.
+// hasQuorum reports whether a quorum has taken in this leader's win. It will follow no other winner of the epoch.
 func (l *leader) hasQuorum() bool {
 	return l.quorumIs(func(p *peer) bool { return p.ack.HeadCounter >= l.win.counter })
 }
 
 // outvoted reports whether n's bid was over the same head as this winner's, and needs the quorum that this one has.
 func (l *leader) outvoted(n *head.Node) bool {
-	return !l.win.announced && n.Bids == l.epoch && n.Seen == l.bidOver && l.quorumOutlivesLeader() && l.hasQuorum()
+	return !l.win.announced && n.Bids == l.epoch && n.Seen == l.bidOver && hasSpareVoter(&l.head.Head) && l.hasQuorum()
 }
 
 // anyNotice reports whether another process may be about to serve without reading the records again. A notice

@@ -40,7 +40,7 @@ func (l *leader) outageLeaseLeft() time.Duration {
 	if l.unclaimed() {
 		return l.inheritedLeaseLeft()
 	}
-	if len(l.head.Voters) < 2 || l.inGap() || l.renewedAt() < l.outage.gapAt {
+	if l.regime() != quorumMode || l.inGap() || l.renewedAt() < l.outage.gapAt {
 		return 0
 	}
 	length := l.head.Keep.OutageLease
@@ -57,7 +57,7 @@ func (l *leader) noteQuorum() {
 	if l.inGap() {
 		l.outage.gapAt = l.now
 	}
-	if len(l.head.Voters) == 0 {
+	if l.regime() == bucketMode {
 		l.outage.quorumAt = l.now
 		return
 	}
@@ -91,7 +91,7 @@ func (l *leader) keepsVoters() bool {
 // While the leader takes writes nobody waits for the answer, and a wrong one is costly: if the
 // bucket was back only for a moment, the handover leaves the cluster without a leader.
 func (m *Machine) bucketTrials(accepting bool) uint64 {
-	if m.head.Keep.OutageLease > 0 && len(m.head.Voters) > 0 && accepting {
+	if m.head.Keep.OutageLease > 0 && m.regime() != bucketMode && accepting {
 		return 10
 	}
 	return 3

@@ -116,7 +116,7 @@ func (m *Machine) putRecord() {
 // lookForRecord reads the record while clients wait for a slow put of it, which may land long before it is answered.
 // A leader without voters does not, since every write would pay for those reads.
 func (m *Machine) lookForRecord() {
-	rare := m.leader == nil && m.put != nil || m.leader != nil && (!m.leader.win.announced || len(m.head.Voters) > 0)
+	rare := m.leader == nil && m.put != nil || m.leader != nil && (!m.leader.win.announced || m.regime() != bucketMode)
 	if !rare || !m.recordAwaited() {
 		return
 	}

@@ -79,7 +79,7 @@ func (l *leader) petitioner() (best *peer) {
 		if !l.petitions(p) || p.record.Side <= heard || p.record.Side < l.head.Quorum {
 			continue
 		}
-		if l.canTakeOver(p) && len(l.head.Voters) > 0 {
+		if l.canTakeOver(p) && l.regime() != bucketMode {
 			return p
 		}
 		if best == nil || p.record.Side > best.record.Side {
@@ -91,7 +91,7 @@ func (l *leader) petitioner() (best *peer) {
 
 // canTakeOver reports whether a petitioner needs nothing more of this leader than to release the head, or leave it alone.
 func (l *leader) canTakeOver(p *peer) bool {
-	return !l.changeInDoubt() && (len(l.head.Voters) == 0 || p.record.Closed == l.head.Voters.Sum())
+	return !l.changeInDoubt() && (l.regime() == bucketMode || p.record.Closed == l.head.Voters.Sum())
 }
 
 // countNodes returns how many nodes this leader hears, itself included, and how many others petition.

@@ -108,13 +108,13 @@ func (l *leader) vouchable() bool {
 }
 
 func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
-	if len(voters) == 0 {
+	if regimeOf(voters) == bucketMode {
 		return l.unrivalled()
 	}
-	if len(voters) == 1 && !l.unrivalled() {
+	if regimeOf(voters) == onlyVoter && !l.unrivalled() {
 		return false // it may have been replaced, though it has sealed nothing
 	}
-	answered, anyDisk := 0, w.done == nil || len(voters) == 1
+	answered, anyDisk := 0, w.done == nil || regimeOf(voters) == onlyVoter
 	for _, v := range voters {
 		switch p := l.peerFor(v); {
 		case v == l.Self && !anyDisk && w.at >= l.disk.heldUntil:

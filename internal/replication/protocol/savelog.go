@@ -24,7 +24,7 @@ type logSave struct {
 
 func (m *Machine) saveLogIfStuck(v *leaderless) {
 	due := max(v.since, m.headSince) + m.head.Lease
-	if len(m.head.Voters) == 0 || m.headReads.answered < due || m.put != nil || m.anyHearsLeader(false) {
+	if m.regime() == bucketMode || m.headReads.answered < due || m.put != nil || m.anyHearsLeader(false) {
 		return
 	}
 	if m.hasCaretaker() && !m.departure.requested {

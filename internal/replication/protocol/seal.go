@@ -46,7 +46,7 @@ func (m *Machine) AwaitsTakeover() bool {
 
 // yieldsToSeal reports whether this leader should step down for a node that has sealed its epoch.
 func (l *leader) yieldsToSeal() bool {
-	hasVoters := len(l.head.Voters) > 0
+	hasVoters := l.regime() != bucketMode
 	switch {
 	case l.sealMet == 0, l.now < l.sealMet+l.takeoverTime() && (!hasVoters || l.quorumActive()):
 		l.sealTrial = nil

@@ -119,7 +119,7 @@ func (l *leader) heirMayFollow() bool {
 func (l *leader) lineObstacle() string {
 	h := &l.head
 	switch {
-	case len(h.Voters) <= h.Quorum:
+	case !hasSpareVoter(&h.Head):
 		return "there is no voter to spare"
 	case l.zoneIsNeeded():
 		return "the loss of one zone would leave no quorum"

@@ -117,7 +117,7 @@ func (m *Machine) traces(copies int, singly bool) []request {
 	// A bucket that throttles must have reads left for the records.
 	switch l := m.leader; {
 	case l == nil:
-	case !l.opened() && len(m.head.Voters) > 0:
+	case !l.opened() && m.regime() != bucketMode:
 		copies = (copies + 1) / 2
 	case !l.opened() || l.quorumActive(): // each copy is two listings, or no write waits for it
 		copies = (copies + 3) / 4
@@ -134,7 +134,7 @@ func (m *Machine) traces(copies int, singly bool) []request {
 		})
 	}
 	away := m.mayHaveMissedFlushes()
-	wide := away || len(m.head.Voters) == 0 // a successor's first chunk is then inside its head
+	wide := away || m.regime() == bucketMode // a successor's first chunk is then inside its head
 	parts := [][]entry.Index{nil}
 	if wide && singly {
 		parts = [][]entry.Index{{0}, {1}}
@@ -146,7 +146,7 @@ func (m *Machine) traces(copies int, singly bool) []request {
 			if requests, parts = append(requests, l.traceTail(copies, h)), nil; wide {
 				parts = [][]entry.Index{{1}}
 			}
-		} else if l != nil && l.opened() && len(m.head.Voters) > 1 && h.Tip.Epoch == m.epoch {
+		} else if l != nil && l.opened() && m.regime() == quorumMode && h.Tip.Epoch == m.epoch {
 			requests = append(requests, l.traceOwnChunks(copies, h))
 			continue
 		}
@@ -183,7 +183,7 @@ func (m *Machine) headsToTrace() []head.Head {
 	case l != nil && !l.opened():
 		h.Epoch, h.Award = h.Epoch-1, head.Award{} // it stands for the head that was bid over
 		return []head.Head{h}
-	case l != nil && len(h.Voters) == 0 && l.unrivalled():
+	case l != nil && regimeOf(h.Voters) == bucketMode && l.unrivalled():
 		return nil // the voters' last words would not rule that out: they may have waited out a pause in a socket
 	case m.put != nil && m.put.head.Tip != h.Tip:
 		return []head.Head{h, m.put.head}

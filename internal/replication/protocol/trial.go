@@ -32,7 +32,7 @@ func (m *Machine) noteLateness() {
 // maySeal reports whether seals would stop no leader or heir that could still serve, or else a
 // put that was sent since the leader became late has just landed.
 func (m *Machine) maySeal() bool {
-	return len(m.head.Voters) == 0 || (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe() ||
+	return m.regime() == bucketMode || (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe() ||
 		m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout
 }
 
@@ -57,7 +57,7 @@ const refusalsMin = 5
 
 // headRefused reports whether the bucket keeps turning the head away while this leader goes on taking writes.
 func (l *leader) headRefused() bool {
-	return l.put != nil && l.put.landing == nil && l.put.failures >= refusalsMin && l.accepting() && len(l.head.Voters) > 1 && l.quorumActive()
+	return l.put != nil && l.put.landing == nil && l.put.failures >= refusalsMin && l.accepting() && l.regime() == quorumMode && l.quorumActive()
 }
 
 // triesRecord reports whether such a leader is due to make the same trial as its followers do.

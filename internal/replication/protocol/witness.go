@@ -73,14 +73,14 @@ func (l *leader) announcesAtOnce(n *landing) bool {
 func (m *Machine) plainWin() bool {
 	// Where every voter is needed for a quorum, none is left without the old leader.
 	unbackable := len(m.head.Voters) == m.head.Quorum && m.put.landing.at < m.put.firstSent+m.BucketTimeout
-	return len(m.head.Voters) > 0 && (m.backed() || unbackable)
+	return m.regime() != bucketMode && (m.backed() || unbackable)
 }
 
 // backed reports whether something other than the bucket has lately suggested that no
 // epoch has begun after the head's.
 func (m *Machine) backed() bool {
 	if l := m.leader; l != nil {
-		return len(l.head.Voters) == 0 && l.unrivalled() || l.quorumBacks()
+		return l.regime() == bucketMode && l.unrivalled() || l.quorumBacks()
 	}
 	return m.epoch == m.head.Epoch && m.votersLost() >= m.head.Quorum
 }
