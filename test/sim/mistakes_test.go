@@ -149,7 +149,7 @@ var mistakes = []mistake{
 	{name: "a leader forgets how long a write has waited", story: "TestWritesThatAreHandedBack", edits: []edit{
 		{"replication/replica/decide.go", " - req.Age", ""}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
-		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.BucketTimeout", "false"}}},
+		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.queuePatience()", "false"}}},
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
 		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items.At(0).Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{

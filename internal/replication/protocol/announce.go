@@ -132,7 +132,7 @@ func (l *leader) listForWin() {
 	l.learnNodes(true, except, func(final bool, err error) {
 		w.listed, w.afterNotice = w.listed || err == nil, noticed && final
 		w.listAt = l.now + max(l.listPause(), l.winnersPause())
-		if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
+		if !w.listed && l.now >= max(w.warnAt, l.since+l.warnAfter()) {
 			w.warnAt = l.now + l.Lease
 			l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
 				"and no older head has been put back, delete that record", "error", err)

@@ -22,7 +22,7 @@ func (l *leader) weighCrowd(zoned []*peer) bool {
 		}
 	}
 	if l.tooManyCopies(learners) {
-		l.crowdedUntil = l.now + l.BucketTimeout
+		l.crowdedUntil = l.now + l.loadMemory()
 	}
 	return l.now < l.crowdedUntil
 }
@@ -52,7 +52,7 @@ func (l *leader) chooseCrowdInlet(nodes []*peer) (inlet *peer) {
 	best := -1
 	for _, p := range nodes {
 		if p.inlet && !l.flows(p) {
-			p.failedUntil = l.now + l.BucketTimeout
+			p.failedUntil = l.now + l.loadMemory()
 		}
 		rank := l.inletRank(p)
 		if l.now >= p.failedUntil {

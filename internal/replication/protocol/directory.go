@@ -187,7 +187,7 @@ func (m *Machine) reclaimName(other head.Node) {
 func (m *Machine) learnNode(n head.Node) {
 	// A record may be older than what the node itself has said since.
 	p := m.find(n.Name)
-	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.BucketTimeout
+	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.socketDelay()
 	switch {
 	case !n.Left:
 		if speaking && p.process != n.Member {

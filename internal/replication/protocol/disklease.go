@@ -70,7 +70,7 @@ func (m *Machine) awaitsPredecessor() bool {
 }
 
 // disksBack reports whether a quorum of the head's voters has lately held their disk leases. A short stall only delays reads.
-func (l *leader) disksBack() bool { return l.disksBackedWithin(2 * l.BucketTimeout) }
+func (l *leader) disksBack() bool { return l.disksBackedWithin(l.diskLagMax()) }
 
 func (l *leader) disksBackedWithin(d time.Duration) bool {
 	holders, since := 0, l.now-d

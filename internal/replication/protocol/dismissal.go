@@ -65,7 +65,7 @@ func (l *leader) dismissing() bool { return l.win.dismissal.since != 0 && l.clea
 // dismissalFailed reports whether no more of them are on their way. The winner then steps down, so that the nodes can try again, or save their logs.
 func (l *leader) dismissalFailed() bool {
 	d := &l.win.dismissal
-	return l.dismissing() && l.now >= d.since+l.BucketTimeout && !slices.ContainsFunc(l.peers, func(p *peer) bool {
+	return l.dismissing() && l.now >= d.since+l.quorumPatience() && !slices.ContainsFunc(l.peers, func(p *peer) bool {
 		return d.over.Voters.Names(p.name) && l.live(p) && !p.ack.Restoring && !d.answeredBy(p.name)
 	})
 }

@@ -52,7 +52,7 @@ func (m *Machine) seekLeader() {
 		return
 	}
 	if m.vacancy == nil {
-		m.vacancy = &leaderless{since: m.now, warnAt: m.now + m.BucketTimeout}
+		m.vacancy = &leaderless{since: m.now, warnAt: m.now + m.warnAfter()}
 		if m.source != nil && !m.departure.requested {
 			m.logger.Info("lost the leader", "leader", m.source.leader, "epoch", m.epoch)
 		}
@@ -221,7 +221,7 @@ func (m *Machine) timeToDropVoter() MonoTime {
 	if isPair(m.head.Voters) {
 		return 2*m.commonSilence + puts
 	}
-	return 2*m.commonSilence + m.BucketTimeout + puts
+	return 2*m.commonSilence + m.quorumPatience() + puts
 }
 
 // candidateWait returns how long this node leaves the field to better candidates.
@@ -235,7 +235,7 @@ func (m *Machine) candidateWait() MonoTime {
 	}
 	var wait MonoTime
 	if p := m.find(successor); p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true)) {
-		wait = m.BucketTimeout
+		wait = m.winnersTime()
 	}
 	for _, p := range m.peers {
 		if m.hasStatus(p, true) && p.stance.Stands && cmp.Or(
@@ -271,7 +271,7 @@ func (m *Machine) candidateRank(name string, leaving bool) int {
 
 // holderRenews reports whether the head has gone on changing since this node lost the leader.
 func (m *Machine) holderRenews() bool {
-	return m.head.Holder != m.Self && !m.head.Released && m.headSince >= m.vacancy.since+m.BucketTimeout && m.now < m.headSince+m.head.Lease/2
+	return m.head.Holder != m.Self && !m.head.Released && m.headSince >= m.vacancy.since+m.warnAfter() && m.now < m.headSince+m.head.Lease/2
 }
 
 // waitingFor says what a takeover lacks, and what an operator can do about it.

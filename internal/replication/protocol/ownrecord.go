@@ -173,7 +173,7 @@ func (m *Machine) refreshPause() time.Duration {
 	if !m.namesRest {
 		pause = min(pause, m.now-m.changedAt)
 	}
-	return max(m.BucketTimeout, pause)
+	return max(m.recordPauseMin(), pause)
 }
 
 // recordAwaited reports whether clients may be waiting for the record, and the bucket took the last one.

@@ -52,7 +52,7 @@ func (m *Machine) leavesHeadToSuccessor() bool {
 		return false
 	}
 	p := m.find(h.Successor)
-	return (p == nil || !p.refused) && m.now < m.headSince+m.BucketTimeout
+	return (p == nil || !p.refused) && m.now < m.headSince+m.winnersTime()
 }
 
 // readPetitions reads the nodes' records while most nodes are silent.
@@ -119,6 +119,6 @@ func (l *leader) petitions(p *peer) bool {
 // So when most nodes fall silent the voters stand for as long as a petition may take.
 // If no petitioner can close the epoch by then, the leader empties the voters before it goes.
 func (l *leader) yieldsToMajority() bool {
-	justOutnumbered := l.silentSince != 0 && l.now < l.silentSince+l.BucketTimeout
+	justOutnumbered := l.silentSince != 0 && l.now < l.silentSince+l.quorumPatience()
 	return l.petitioner() != nil || justOutnumbered && len(l.head.Voters) > 2 && !l.quorumActiveIn(l.head.Voters)
 }

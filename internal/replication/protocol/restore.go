@@ -44,7 +44,7 @@ func (m *Machine) maybeRestore() {
 			m.logger.Error("cannot restore from the bucket", "error", err)
 		}
 		if !usable(v, err) {
-			r.retryAt = m.now + m.BucketTimeout
+			r.retryAt = m.now + m.retryPause()
 			return
 		}
 		if m.learnHead(v); !m.superseded && m.halt == nil {

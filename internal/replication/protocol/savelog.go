@@ -37,7 +37,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	s := v.save
 	// A takeover may fetch committed entries whatever has been sealed. They are saved too, once no more come.
 	if holds := m.holdsThrough(); s.last != (entry.Position{}) && m.record.Holds != holds {
-		m.record.Holds, s.retryAt = holds, m.now+m.BucketTimeout
+		m.record.Holds, s.retryAt = holds, m.now+m.retryPause()
 		m.record.Serial++
 	}
 	// No leader is sealed out while the bucket takes no puts: see trial.go.
@@ -64,7 +64,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 
 // showSaving keeps the record changing. For as long as it does, `cairn recover` waits for this node's log.
 func (m *Machine) showSaving() {
-	if m.now >= m.changedAt+m.BucketTimeout && m.recorded == m.record.Serial {
+	if m.now >= m.changedAt+m.recordPauseMin() && m.recorded == m.record.Serial {
 		m.record.Serial++
 	}
 }
@@ -72,7 +72,7 @@ func (m *Machine) showSaving() {
 func (m *Machine) saveLog(s *logSave, log head.SavedLog) {
 	s.saving, s.last = true, log.Last
 	m.env.SaveLog(log, m.log.entriesAfter(log.Base.Index, math.MaxInt64), func(err error) {
-		s.saving, s.saved, s.retryAt = false, err == nil, m.now+m.BucketTimeout
+		s.saving, s.saved, s.retryAt = false, err == nil, m.now+m.retryPause()
 		if err != nil {
 			m.logger.Error("cannot save the log in the bucket, and will try again", "error", err)
 			return

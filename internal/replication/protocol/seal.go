@@ -34,14 +34,14 @@ func (l *leader) takeoverTime() MonoTime {
 	if l.heirMayFollow() {
 		return l.commonSilence
 	}
-	return l.BucketTimeout
+	return l.winnersTime()
 }
 
 // AwaitsTakeover reports whether this node leads, and has lately met a node that has sealed its epoch.
 // Either the takeover succeeds, or this leader soon steps down. Until then that node's clients wait.
 func (m *Machine) AwaitsTakeover() bool {
 	l := m.leader
-	return l != nil && l.sealMet != 0 && l.now < l.sealMet+l.takeoverTime()+l.BucketTimeout
+	return l != nil && l.sealMet != 0 && l.now < l.sealMet+l.takeoverTime()+l.handOverTime()
 }
 
 // yieldsToSeal reports whether this leader should step down for a node that has sealed its epoch.

@@ -190,7 +190,7 @@ func (m *Machine) chunksSpilled(written []head.Chunk, sizes []int64, err error) 
 		m.logger.Error("the backlog cannot be moved to the disk; if this node leads or a quorum needs it, writes stop until it can or the bucket is back", "error", err)
 	}
 	if s.writing, s.failed = false, err != nil; s.failed {
-		s.retryAt = m.now + m.BucketTimeout
+		s.retryAt = m.now + m.retryPause()
 	}
 }
 

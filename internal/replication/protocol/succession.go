@@ -101,7 +101,7 @@ func (l *leader) wantsLine() bool {
 			live++
 		}
 	}
-	return live > l.head.Quorum && l.disksBackedWithin(l.BucketTimeout/2)
+	return live > l.head.Quorum && l.disksBackedWithin(l.diskLagMax()/4)
 }
 
 // awaitsHeir reports whether a voter has sealed this epoch for an heir. The line then stays open and the voters
@@ -193,7 +193,7 @@ func (l *leader) mayHaveHeir() bool { return l.bound() && (l.stallProbe != 0 || 
 // Once no heir could follow it, it waits for as long as their return would let it answer reads.
 func (l *leader) stranded() bool {
 	onlyReads := !l.leased() && l.outageLeaseLeft() == 0 && l.hasReadLease()
-	return l.bound() && l.now >= l.succession.heardAt+l.BucketTimeout && !onlyReads
+	return l.bound() && l.now >= l.succession.heardAt+l.quorumPatience() && !onlyReads
 }
 
 func (l *leader) noteLedWall() {

@@ -90,7 +90,7 @@ func (l *leader) traceWin() bool {
 				k.answered = max(k.answered, through)
 			}
 			k.done, k.retryAt = k.done || err == nil && through == len(requests), l.now+l.winnersPause()
-			if w := &l.win; !k.done && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
+			if w := &l.win; !k.done && l.now >= max(w.warnAt, l.since+l.warnAfter()) {
 				w.warnAt = l.now + l.Lease
 				l.logger.Error("cannot serve before the objects that follow the head are read", "error", err)
 			}
@@ -201,7 +201,7 @@ func (m *Machine) mayHaveMissedFlushes() bool {
 		return m.bidLate
 	}
 	v := m.vacancy
-	justWoke := v != nil && m.stalled <= v.since && v.since < m.stalled+m.BucketTimeout // what it has heard since may have waited in a socket
+	justWoke := v != nil && m.stalled <= v.since && v.since < m.stalled+m.socketDelay() // what it has heard since may have waited in a socket
 	return !m.mayPutHead() || justWoke || v != nil && m.now >= v.since+2*m.commonSilence
 }
 
