@@ -234,7 +234,7 @@ var aloneMistakes = []mistake{
 	{name: "the only voter's successor does not wait for its lease", story: "TestATwinOfTheOnlyVoter", edits: []edit{
 		{"replication/protocol/alone.go", ` == "" && m.leaseOver()`, ` == ""`}}},
 	{name: "one voter's disk closes an epoch for any node", story: "TestNoOtherNodeTakesOverOnTheWord", edits: []edit{
-		{"replication/protocol/takeover.go", "case regimeOf(h.Voters) == onlyVoter:", "case regimeOf(h.Voters) == onlyVoter && m.isOnlyVoter(h):"}}},
+		{"replication/protocol/closing.go", "case regimeOf(h.Voters) == onlyVoter:", "case regimeOf(h.Voters) == onlyVoter && m.isOnlyVoter(h):"}}},
 	{name: "an empty disk succeeds the only voter", story: "TestTheOnlyVoterWaitsOnADisk/is_new", edits: []edit{
 		{"replication/protocol/alone.go", `return "is new, damaged or an old copy"`, `return ""`}}},
 	{name: "a disk that was rolled back succeeds the only voter", story: "TestTheOnlyVoterWaitsOnADisk/has_been", edits: []edit{

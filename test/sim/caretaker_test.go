@@ -17,7 +17,7 @@ func init() {
 		mistake{name: "a seal counts as a dismissal", story: cutOff, edits: []edit{
 			{takeover, "return !r.Final", "return false"}}},
 		mistake{name: "the word of a winner that dismissed nobody", story: cutOff, edits: []edit{
-			{takeover, " && m.cleared == epoch", ""}}},
+			{"replication/protocol/closing.go", " && m.cleared == epoch", ""}}},
 		mistake{name: "a voter that is dismissed vouches", story: "TestACaretakerThatHearsOnlyADismissedVoter", edits: []edit{
 			{caretaker, "c.Epoch <= m.dismissed || ", ""},
 			{caretaker, "v.Committed.Index > c.committed.Index || ", ""}}},
@@ -34,7 +34,7 @@ func init() {
 		mistake{name: "a caretaker outlasts a gap", story: "TestACaretakerThatWasFrozen", edits: []edit{
 			{caretaker, "min(c.until, c.quorumAt+c.gapMax)", "c.until"}}},
 		mistake{name: "a bid shortens the lease under a caretaker", story: "TestACaretakerThatWasFrozen", edits: []edit{
-			{takeover, "m.Lease < m.head.Lease", "false"}}},
+			{"replication/protocol/closing.go", "m.Lease < m.head.Lease", "false"}}},
 		mistake{name: "a node vouches after it has saved its log", story: "TestAVoterThatHasSavedItsLogVouches", edits: []edit{
 			{"replication/protocol/savelog.go", "m.head.LastEpoch(), true", "m.head.LastEpoch(), false"}}},
 		mistake{name: "a voter without its volume vouches for a caretaker", story: "TestACaretakerNeedsVotersWithTheirVolumes", edits: []edit{
@@ -44,7 +44,7 @@ func init() {
 		mistake{name: "a caretaker sends no entries", story: "TestAFollowerThatLagsCatchesUpFromTheCaretaker", edits: []edit{
 			{caretaker, "if v.Lacks && ", "if false && "}}},
 		mistake{name: "a node that is stopping keeps its dismissal back", story: "TestAWinnerNeedsNoMoreOfAVoterThatIsStopping", edits: []edit{
-			{takeover, "s.Final || m.departure.requested", "s.Final"}}},
+			{"replication/protocol/closing.go", "s.Final || m.departure.requested", "s.Final"}}},
 		mistake{name: "a winner waits for its voters for ever", story: "TestAWinnerThatHasLostItsVotersSavesItsLog", edits: []edit{
 			{"replication/protocol/stepdown.go", "if l.dismissalFailed() {", "if false {"}}},
 		mistake{name: "a voter obeys a winner that it has sealed out", story: "TestAWinnerThatWasSealedOutDismissesNobody", edits: []edit{

@@ -25,11 +25,11 @@ const announceReadsRecords = `l.learnNodes(!a.checked, "", func(final bool, err 
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
 	{name: "put before sealing", seed: 131, edits: []edit{
-		{"replication/protocol/takeover.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
+		{"replication/protocol/closing.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
 	{name: "one seal too few", seed: 858, edits: []edit{
 		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
 	{name: "no incarnations", seed: 271, edits: []edit{
-		{"replication/protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
+		{"replication/protocol/closing.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
 	{name: "a takeover changes the voters", seed: 1552, edits: []edit{
 		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
@@ -61,7 +61,7 @@ var mistakes = []mistake{
 	{name: "new voters need not hold the log", story: "TestNewVotersHaveEvery", edits: []edit{
 		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", story: "TestNodesThatRestartWaitForEveryVoter", edits: []edit{
-		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
+		{"replication/protocol/closing.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
 		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
@@ -69,7 +69,7 @@ var mistakes = []mistake{
 	{name: "a log is saved as final without a seal", story: "TestAVoterThatIsLeftAloneSavesAFinalLogAndTheClusterGoesOnIfTheOthersReturn", edits: []edit{
 		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch(), true)", ""}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
-		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
+		{"replication/protocol/closing.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || l.regime() == bucketMode || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 142, edits: []edit{
@@ -271,9 +271,9 @@ var mistakes = []mistake{
 	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
 		{"replication/protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
 	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
-		{"replication/protocol/takeover.go", " && m.sole == epoch && m.cleared == epoch", ""}}},
+		{"replication/protocol/closing.go", " && m.sole == epoch && m.cleared == epoch", ""}}},
 	{name: "a voter reports a log that starts after the taker's tip", story: "TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog", edits: []edit{
-		{"replication/protocol/takeover.go", "s.Tip.Index < m.heldAfter()", "false"}}},
+		{"replication/protocol/closing.go", "s.Tip.Index < m.heldAfter()", "false"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
 		{"replication/protocol/flush.go", "!l.win.announced && ", "false && "}}},
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
@@ -437,9 +437,9 @@ var mistakes = []mistake{
 	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
 		{"replication/protocol/stepdown.go", "successor: p.name, release", "release"}}},
 	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
-		{"replication/protocol/takeover.go", "(current || ", "(current || true || "}}},
+		{"replication/protocol/closing.go", "(current || ", "(current || true || "}}},
 	{name: "a request for a seal is good until the next flush", story: "TestAnOldRequestForASealIsIgnored", edits: []edit{
-		{"replication/protocol/takeover.go", " && s.LostAt != 0 && s.LostAt == m.leaderLostAt()", ""}}},
+		{"replication/protocol/closing.go", " && s.LostAt != 0 && s.LostAt == m.leaderLostAt()", ""}}},
 	{name: "a petition outlives its process", story: "TestAPetitionOfAnEarlierProcess", edits: []edit{
 		{"replication/protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{

@@ -46,7 +46,7 @@ var outageMistakes = []mistake{
 	{name: "the quorum changes while a backlog drains", story: "TestWritesGoOnThoughAChangeOfReplicasIsDueWhile", edits: []edit{
 		{"replication/protocol/voters.go", " || len(l.spill.chunks) > 0", ""}}},
 	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{
-		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
+		{"replication/protocol/closing.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
 	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{
 		{"replication/protocol/protocol.go", "min(m.storedTip().Index, m.settled)", "min(max(m.storedTip().Index, m.spill.through), m.settled)"}}},
 	{name: "a spilled chunk is not synced", seed: 119, edits: []edit{

@@ -67,7 +67,7 @@ func init() {
 		mistake{name: "a leader that was put back keeps its own entries", story: "TestALeaderThatIsPutBackWithItsMemoryAndThenRestarted", edits: []edit{
 			{"replication/protocol/amnesia.go", "m.disk.synced, m.disk.replace = 0, true", ""}}},
 		mistake{name: "a leader that was put back seals its epoch", story: "TestALeaderThatIsPutBackWithItsMemorySealsNothing", edits: []edit{
-			{"replication/protocol/takeover.go", "m.disowned() || ", ""}}},
+			{"replication/protocol/closing.go", "m.disowned() || ", ""}}},
 		mistake{name: "a leader that was put back takes over", story: "TestALeaderThatIsPutBackWithItsMemoryDoesNotSucceedItself", edits: []edit{
 			{"replication/protocol/leaderless.go", "!m.disowned() && ", ""}}},
 		mistake{name: "a leader passes over a chunk that it has forgotten", story: "FindsTheChunkThatItHasForgotten", edits: []edit{

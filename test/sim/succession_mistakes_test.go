@@ -25,15 +25,15 @@ var successionMistakes = []mistake{
 	{name: "the voters change under an open line", story: "TestTheVotersDoNotChangeUntil", edits: []edit{
 		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}, noRehearsal}},
 	{name: "a bound leader's word closes its epoch", story: "TestALeaderThatMayHaveAnHeirDoesNot", edits: []edit{
-		{"replication/protocol/takeover.go", " && !m.bound()", ""}}},
+		{"replication/protocol/closing.go", " && !m.bound()", ""}}},
 	{name: "a voter seals for an heir though the line is shut", story: "TestAVoterThatMissedTheShuttingOfTheLine", edits: []edit{
 		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
 	{name: "an heir takes one seal too few", seed: 2028, edits: []edit{
 		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
 	{name: "an heir seals only the present epoch", story: "TestVotersThatHaveSealedForALateTurn", edits: []edit{
-		{"replication/protocol/takeover.go", "= a.turn-1,", "= 0,"}}},
+		{"replication/protocol/closing.go", "= a.turn-1,", "= 0,"}}},
 	{name: "a bid seals no turn", story: "TestVotersThatHaveSealedForABid", edits: []edit{
-		{"replication/protocol/takeover.go", ", Through: m.head.LastEpoch()", ""}}},
+		{"replication/protocol/closing.go", ", Through: m.head.LastEpoch()", ""}}},
 	{name: "a saved log seals no turn", story: "TestANodeThatHasSealedEveryTurn", edits: []edit{
 		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch(), true)", "m.seal(0, true)"}}},
 	{name: "an heir has an outage lease of its own", story: "TestHeirsShareOneOutageLease", edits: []edit{
@@ -65,7 +65,7 @@ var successionMistakes = []mistake{
 	{name: "a guest is given a vote", story: "TestAGuestGetsNoVote", edits: []edit{
 		{"replication/protocol/follow.go", " || m.guest", ""}}},
 	{name: "a guest seals", story: "TestAGuestAnswersNoRequest", edits: []edit{
-		{"replication/protocol/takeover.go", "m.guest || ", ""}}},
+		{"replication/protocol/closing.go", "m.guest || ", ""}}},
 	{name: "a guest writes to the bucket", story: "TestAGuestGetsNoVote", edits: []edit{
 		{"replication/protocol/guest.go", "m.trimLog()", "m.trimLog(); m.keepRecord()"}}},
 	{name: "a guest takes a state without the backlog before it", story: "TestAGuestWithAnOld", edits: []edit{

@@ -80,7 +80,7 @@ func TestADiskThatIsEmptyOrNotTrustedDoesNotStandInForItsVoter(t *testing.T) {
 func init() {
 	mistakes = append(mistakes,
 		mistake{name: "an empty disk is trusted", story: "TestADiskThatIsEmptyOrNotTrusted", edits: []edit{
-			{"replication/protocol/takeover.go", "r.Remembers && r.Trusted", "r.Trusted"}}},
+			{"replication/protocol/closing.go", "r.Remembers && r.Trusted", "r.Trusted"}}},
 		mistake{name: "every disk is trusted", story: "TestADiskThatIsEmptyOrNotTrusted", edits: []edit{
-			{"replication/protocol/takeover.go", "r.Remembers && r.Trusted", "r.Remembers"}}})
+			{"replication/protocol/closing.go", "r.Remembers && r.Trusted", "r.Remembers"}}})
 }

@@ -172,8 +172,8 @@ type claim struct {
 // alone does not show that: a rival may be waiting out an earlier head that was put back.
 func (l *leader) unrivalled() bool { return l.now < l.claimed.leaseEnd }
 
-// heard reports whether the head with that counter is announced. No read is needed
-// while an earlier one keeps every rival from bidding.
+// heard reports whether the head with that counter is announced. Without voters the put of the record is enough while
+// the lease of an earlier announced head runs: a rival must wait that lease out, and so will find the record.
 func (l *leader) heard(a *announcement, counter uint64) bool {
 	return l.told.Counter >= counter && l.regime() == bucketMode && l.unrivalled() || l.announce(a, counter)
 }

@@ -13,7 +13,7 @@
 //  2. An entry is committed once a quorum of every set of voters in force has synced
 //     it, or an announced head names it (lead.go).
 //  3. An epoch is closed before anyone bids for the next, and the bidder first takes
-//     a log that holds all that was committed in it (takeover.go).
+//     a log that holds all that was committed in it (closing.go, takeover.go).
 //  4. A read is answered only on evidence, from after it began, that the leader had no
 //     successor (readindex.go), or none that has served (caretaker.go, dismissal.go).
 //  5. Nothing is confirmed on a head's word until its holder's record tells of it, and
@@ -22,7 +22,8 @@
 //
 // With Config.Succession the head also awards epochs ahead, which voters take without a put (award.go, succession.go, heir.go).
 //
-// When a node takes over or steps down bears on none of these (leaderless.go, trial.go, stepdown.go).
+// When a node takes over or steps down bears on none of these (leaderless.go, trial.go, stepdown.go, timeouts.go).
+// regime.go says how the rules differ with no voters, one or several, and epochs.go has what a process has promised.
 //
 // # A write
 //
