@@ -99,6 +99,9 @@ And a node with a caretaker names it as the leader after half a second, since Ku
 
 Four stories lost their marks, and `test/sim/caretaker_test.go` has fourteen more, with eighteen planted mistakes. One test has real processes and a proxy.
 
+Five older mistakes then went uncaught. They make a leader step down in an outage, and their stories took answered reads for proof that it had not.
+So `requireReads` and `expectReads` now also require that no node has only a caretaker, and just the four stories above and the new ones are content with one.
+
 The stories of second winners cut a winner off just after its bid, and need it to serve alone, which it now cannot. They give the bidders a lease that is a millisecond shorter (`makeSealsFinal`), so that their seals dismiss too.
 That is the old order exactly, and no limit or check of theirs has changed. The new order meets heads that are put back in the model and in `TestPutBackSeeds`.
 

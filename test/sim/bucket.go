@@ -33,6 +33,8 @@ type storage struct {
 
 	bucketSkew time.Duration // of the clock that dates its objects
 
+	writtenAt map[string]time.Duration // unless it is nil, each name takes one write a second
+
 	slowChunks []*slowChunk // that are being put
 	collisions int
 
@@ -266,7 +268,17 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		}
 		return r.p.landPut(name, data, cond)
 	}
-	return request(r, ctx, "put", name, func() (string, error) { return r.p.landPut(name, data, cond) })
+	return request(r, ctx, "put", name, func() (string, error) {
+		w := r.p.w
+		if at, written := w.writtenAt[name]; written && w.now < at+second {
+			return "", bucket.ErrThrottled
+		}
+		etag, err := r.p.landPut(name, data, cond)
+		if err == nil && w.writtenAt != nil {
+			w.writtenAt[name] = w.now
+		}
+		return etag, err
+	})
 }
 
 type slowChunk struct {

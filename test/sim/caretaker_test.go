@@ -170,7 +170,7 @@ func TestACaretakerThatWasGivenUpAnswersNoRead(t *testing.T) {
 		began := w.now
 		w.leaveCaretaker(time.Hour)
 		w.runFor(shortReadLease / 2)
-		w.requireReads()
+		w.requireReadsAtLeast()
 		w.runFor(began + shortReadLease*11/10 - w.now) // as a recovery does
 		w.recoverElsewhere()
 		w.runFor(3 * second)
@@ -258,7 +258,7 @@ func TestAFollowerThatLagsCatchesUpFromTheCaretaker(t *testing.T) {
 		heal()
 		reconnect()
 		w.runFor(3 * second)
-		w.requireReads()
+		w.requireReadsAtLeast()
 		w.clearWeather()
 	})
 }

@@ -256,7 +256,8 @@ var mistakes = []mistake{
 	{name: "only the last copy of a read counts", story: "TestAReadIsAnsweredThoughTheBucketTakesLonger", edits: []edit{
 		{"replication/replica/origin.go", "r.repeatReads(now - r.BucketTimeout)", ""}}},
 	{name: "a bidder leads an epoch in which it has followed another", story: "TestABidderThatHasFollowedAnotherWinner", edits: []edit{
-		{"replication/protocol/takeover.go", "if m.followed == next.Epoch {", "if false {"}}},
+		{"replication/protocol/takeover.go", "if m.followed == next.Epoch {", "if false {"},
+		{"replication/protocol/takeover.go", "if a.target.Index < m.settled || !m.Holds(a.from) || slices.ContainsFunc(a.fetched, undoes) {", "if undoes == nil {"}}},
 	{name: "a bidder gives no notice", story: "TestAWinnerThatGaveNotice", edits: []edit{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{

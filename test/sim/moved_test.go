@@ -87,6 +87,7 @@ func (w *world) expectReads(limit time.Duration) {
 	for _, n := range w.nodes {
 		w.expect(n.process.replica.Status().Serves, "every node says that it serves")
 	}
+	w.expectNoCaretaker()
 }
 
 func TestSlowDisksOnlyDelayReadsInAnOutage(t *testing.T) {

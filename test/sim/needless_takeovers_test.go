@@ -29,7 +29,7 @@ func TestReadsGoOnThoughTheLeaderStallsWhileListingsAreRefused(t *testing.T) {
 		w.runFor(second)
 		resume()
 		w.runFor(w.config.Lease)
-		w.requireReads()
+		w.requireReadsAtLeast()
 		w.clearWeather()
 	})
 }
@@ -43,7 +43,7 @@ func TestReadsGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage(t *testing.T)
 		w.runFor(second)
 		reconnect()
 		w.runFor(w.config.Lease)
-		w.requireReads()
+		w.requireReadsAtLeast()
 		heal()
 	})
 }

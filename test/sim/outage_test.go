@@ -14,6 +14,19 @@ import (
 
 // requireReads requires every node to answer a linearizable read, and to tell its clients that it serves.
 func (w *world) requireReads() {
+	w.requireReadsAtLeast()
+	w.expectNoCaretaker()
+}
+
+// expectNoCaretaker fails if the leader has stepped down, which reads alone do not show.
+func (w *world) expectNoCaretaker() {
+	for _, p := range w.processes() {
+		w.expect(!p.replica.Status().ReadsOnly, p.self.Name+" has a leader, and not only a caretaker")
+	}
+}
+
+// requireReadsAtLeast is content with a caretaker.
+func (w *world) requireReadsAtLeast() {
 	reads := 0
 	for _, p := range w.processes() {
 		p.read(2*second, func() { reads++ })
@@ -256,7 +269,7 @@ func TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStall
 		heal := bucketOutage(w, nil)
 		resume()
 		w.runFor(5 * second)
-		w.requireReads()
+		w.requireReadsAtLeast()
 		heal()
 		w.clearWeather()
 	})
@@ -383,13 +396,15 @@ func TestALeaderThatCannotPutTheHeadDoesNotHandOverWhenAsked(t *testing.T) {
 }
 
 // The followers' records land, but so does the leader's own, and it stays.
-func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) { tellOfOnlyRecords(t, usualPlan(3, 3)) }
+func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) {
+	tellOfOnlyRecords(t, usualPlan(3, 3), (*world).requireReads)
+}
 
 // A leader that can take no more writes gives way, in case the fault is its own.
 func TestReadsOutlastTheWritesWhileOnlyTheRecordsCanBePut(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.outageLease = 0
-	tellOfOnlyRecords(t, p)
+	tellOfOnlyRecords(t, p, (*world).requireReadsAtLeast)
 }
 
 func TestALeaderThatAloneCanPutOnlyItsRecordGivesWayWhenWritesStop(t *testing.T) {
@@ -404,13 +419,13 @@ func TestALeaderThatAloneCanPutOnlyItsRecordGivesWayWhenWritesStop(t *testing.T)
 	})
 }
 
-func tellOfOnlyRecords(t *testing.T, p plan) {
+func tellOfOnlyRecords(t *testing.T, p plan, requireReads func(*world)) {
 	tell(t, p, func(w *world) {
 		for _, n := range w.nodes {
 			n.weather = weather{refusesPuts: true, sparesRecord: true}
 		}
 		w.runFor(2 * w.config.Lease)
-		w.requireReads()
+		requireReads(w)
 		w.clearWeather()
 	})
 }

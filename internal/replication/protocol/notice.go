@@ -38,10 +38,11 @@ func (m *Machine) giveNotice() {
 	}
 }
 
-// judgeNames takes in how a copy of a winner's record has failed. A store that takes one write a second to a name, as GCS
-// and R2 do, turns away those that lose. A notice would there hold up the record of the win for longer than the trip that it saves.
-func (m *Machine) judgeNames(err error) {
-	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || errors.Is(err, bucket.ErrConditionFailed) {
+// judgeNames takes in how a put of the record has failed. A store that takes one write a second to a name, as GCS and R2
+// do, throttles the copies that lose, where any other fails their condition. A notice would there hold up the record of the win
+// for longer than the trip that it saves. A wrong guess costs that trip, once.
+func (m *Machine) judgeNames(err error, hedged bool) {
+	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || hedged && errors.Is(err, bucket.ErrConditionFailed) {
 		m.namesRest = throttled
 	}
 }

@@ -37,7 +37,7 @@ type ownRecord struct {
 	noticeSerial uint64      // of the first record that gives notice of a bid with those voters
 	noticeDue    MonoTime    // while a put that gives notice is under way, when to stop waiting for it
 	noticed      entry.Epoch // every version since that notice has told of the bid, or of the win
-	namesRest    bool        // as the last winner found: see judgeNames
+	namesRest    bool        // see judgeNames
 }
 
 type recordPut struct {
@@ -93,12 +93,9 @@ func (m *Machine) putRecord() {
 	if m.recordAwaited() {
 		copies = m.Hedge
 	}
-	ofWin := m.leader != nil && !m.leader.opened()
 	send := func(done func(head.NodeVersion, error)) {
 		m.env.PutNode(record, func(stored head.NodeVersion, err error) {
-			if ofWin {
-				m.judgeNames(err)
-			}
+			m.judgeNames(err, copies > 1)
 			done(stored, err)
 		})
 	}

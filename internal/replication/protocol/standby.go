@@ -14,7 +14,7 @@ func (m *Machine) standsBy() bool {
 
 // earlierLeaderIsAlone reports whether no other node of its release is left, which would take over if it gave way.
 func (m *Machine) earlierLeaderIsAlone() bool {
-	return len(m.head.Voters) == 0 && !slices.ContainsFunc(m.peers, func(p *peer) bool {
+	return m.regime() == bucketMode && !slices.ContainsFunc(m.peers, func(p *peer) bool {
 		return p.name != m.head.Holder.Name && !p.refused && !m.hasStatus(p, true)
 	})
 }
@@ -22,7 +22,7 @@ func (m *Machine) earlierLeaderIsAlone() bool {
 // followBucket keeps the state a few seconds behind the bucket, and as near as it can once the takeover is near.
 func (m *Machine) followBucket() {
 	pause := m.head.Lease / 3
-	if len(m.head.Voters) == 0 {
+	if m.regime() == bucketMode {
 		pause = 0
 		m.readHead(2 * m.Heartbeat)
 	}
