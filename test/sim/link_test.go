@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -87,7 +89,10 @@ func TestATakeoverFetchesOverASlowLink(t *testing.T) {
 		w.path(ahead, behind).bytesPerSecond = slowPeerRate
 		leader.kill()
 		ahead.stop(ahead.start)
+		epoch := w.head.Epoch
 		w.until("the node that was behind leads", func() bool { return w.head.Holder.Name == behind.name })
+		bids := slices.Collect(maps.Keys(behind.process.headPuts))
+		w.expect(slices.ContainsFunc(bids, func(k headKey) bool { return k.epoch == epoch+1 }), "it has fetched the write, and not been handed the lead")
 		heal()
 		healBucket()
 		leader.start()
