@@ -72,7 +72,7 @@ with both checks of the simulation: no leader commits a write that began after t
 ## What it costs, and what is left
 
 - A takeover takes one more round trip between nodes.
-- A winner that loses its voters between its bid and the dismissal can no longer go on through the bucket alone. That cannot be had too: the other side may be a caretaker with a quorum.
+- A winner that loses its voters between its bid and the dismissal, which is three seconds at most if the old leader is dead, can no longer go on through the bucket alone. That cannot be had too: the other side may be a caretaker with a quorum.
 - Reads still stop if a winner is lost or sealed out between its first dismissal and its first commit, and the bucket then fails. That is the loss of a leader in an outage, and the window is two round trips and a sync.
 - A leader that is put back with its memory, and is then sealed out before it hears any follower, may not know its own last commits. A voter that has shown or holds more tells it so. If none does, it is [J14](bugs/bug-known-J14-a-leader-put-back-with-its-memory.md).
 
@@ -95,9 +95,18 @@ One has no proof: a single follower that has sealed in vain serves nothing until
 A node that is stopping now dismisses with its seal, since a winner may not find it again. An heir that has not claimed the head leaves no caretaker. A winner waits for as long as it hears the voters that it asks.
 And a node with a caretaker names it as the leader after half a second, since Kubernetes' streams require one.
 
+## What a tester found
+
+**A takeover that the bucket held up did not outlast a voter's restart.** The leader's machine died for good, two voters sealed, and the bid hung. The second voter then restarted. Once the bucket was back the winner could dismiss nobody,
+since a new process counts only if every voter's node answers. Before, the bid would have landed and both would have served. We had called that window a round trip, and it was the whole outage.
+
+A bidder that has heard no caretaker for three seconds now dismisses early, and a voter obeys if it has heard none either. A dismissal is safe at any time, and the model allows that.
+The window is then three seconds at most, and a leader that is away for longer answers no reads when it returns. To count the restarted process would be wrong if its disk were a copy, and the voter still ran.
+A shorter wait for a leader whose address refuses connections would bring tallow-2 back. Such a leader's machine is alive, so as a rule its node comes back, and rule (c) applies.
+
 ## Tests
 
-Four stories lost their marks, and `test/sim/caretaker_test.go` has fourteen more, with eighteen planted mistakes. One test has real processes and a proxy.
+Four stories lost their marks, and `test/sim/caretaker_test.go` has fifteen more, with twenty planted mistakes. One test has real processes and a proxy.
 
 Five older mistakes then went uncaught. They make a leader step down in an outage, and their stories took answered reads for proof that it had not.
 So `requireReads` and `expectReads` now also require that no node has only a caretaker, and just the four stories above and the new ones are content with one.

@@ -47,6 +47,10 @@ func init() {
 			{"replication/protocol/closing.go", "s.Final || m.departure.requested", "s.Final"}}},
 		mistake{name: "a winner waits for its voters for ever", story: "TestAWinnerThatHasLostItsVotersSavesItsLog", edits: []edit{
 			{"replication/protocol/stepdown.go", "if l.dismissalFailed() {", "if false {"}}},
+		mistake{name: "a dead leader is dismissed only once the bucket is back", story: "TestATakeoverEndsThoughAVoterRestarts", edits: []edit{
+			{dismissal, "m.askForDismissals(true)", ""}}},
+		mistake{name: "a caretaker that is heard is dismissed early", story: "TestACaretakerAnswersReadsForMinutes", edits: []edit{
+			{dismissal, "return m.ward.epoch > m.dismissed && ", "return false && "}}},
 		mistake{name: "a voter obeys a winner that it has sealed out", story: "TestAWinnerThatWasSealedOutDismissesNobody", edits: []edit{
 			{dismissal, "if outdated || ", "if outdated && false || "}}},
 	)
@@ -326,4 +330,29 @@ func TestAWinnerThatWasSealedOutDismissesNobody(t *testing.T) {
 		w.expect(w.readAllAlong(2*second, caretaker, other) == 1, "every read is answered")
 		w.clearWeather()
 	})
+}
+
+// The restarted voter could not answer for the one that sealed, unless the dead leader's node answered too.
+func TestATakeoverEndsThoughAVoterRestartsWhileTheBucketHoldsItUp(t *testing.T) {
+	t.Parallel()
+	for name, held := range map[string]weather{"the bid": {refusesPuts: true}, "the announcement": {refusesLists: true}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				old := w.holder()
+				rest := w.others(old)
+				setWeather(held, rest...)
+				old.kill()
+				w.runFor(4 * second)
+				other := rest[0]
+				if other == w.holder() || other.process.permit.HeadEpoch != 0 {
+					other = rest[1]
+				}
+				other.kill()
+				w.clearWeather()
+				other.start()
+				w.awaitService(w.config.Lease, rest...)
+				old.start()
+			})
+		})
+	}
 }

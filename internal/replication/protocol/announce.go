@@ -89,7 +89,6 @@ type win struct {
 	announced    bool // that has passed, and so have the look for a rival's chunks and the dismissal
 	look         look
 	tail         tail
-	dismissal    dismissal
 	counter      uint64
 	listed       bool
 	// afterNotice says that the records were read after its notice had landed, and had no other.

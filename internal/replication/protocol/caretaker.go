@@ -161,9 +161,9 @@ func (m *Machine) receiveVouch(p *peer, v *Vouch) {
 
 // A ward is what any node knows of a caretaker that a quorum answers, which may be its own process.
 type ward struct {
-	caretaker    string
-	epoch        entry.Epoch
-	since, until MonoTime
+	caretaker             string
+	epoch                 entry.Epoch
+	since, heardAt, until MonoTime
 }
 
 func (m *Machine) receiveCustody(from head.Member, c *Custody) {
@@ -204,7 +204,7 @@ func (m *Machine) heed(from string, c *Custody) {
 		*w = ward{caretaker: from, epoch: c.Epoch, since: m.now}
 		m.links++ // the reads that waited at the leader are lost
 	}
-	w.until = m.now + m.ProgressTimeout
+	w.heardAt, w.until = m.now, m.now+m.ProgressTimeout
 }
 
 // hasCaretaker reports whether a caretaker has lately said that a quorum answers it.

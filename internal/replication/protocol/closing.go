@@ -137,8 +137,8 @@ func (m *Machine) receiveSeal(from head.Member, s *Seal) {
 func (m *Machine) receiveSealReply(from head.Member, r *SealReply) {
 	if a := m.attempt(r.Attempt); a != nil {
 		a.reports = a.with(from, *r)
-	} else if l := m.leader; l != nil && l.win.dismissal.id == r.Attempt {
-		l.win.dismissal.reports = l.win.dismissal.with(from, *r)
+	} else if d := &m.dismissal; d.id == r.Attempt {
+		d.reports = d.with(from, *r)
 	}
 }
 

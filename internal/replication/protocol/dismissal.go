@@ -13,9 +13,11 @@ import (
 // A dismissal is a winner's second round among the voters.
 type dismissal struct {
 	poll
-	over  head.Head // that was bid over
-	own   SealReply // this process's answer for that head
-	since MonoTime  // or 0, until it begins
+	over   head.Head // that was bid over
+	own    SealReply // this process's answer for that head
+	winner entry.Epoch
+	bidAt  MonoTime
+	since  MonoTime // or 0, until nothing else is lacking
 }
 
 // dismiss ends this process's part in the reads of that epoch and all before it.
@@ -28,16 +30,14 @@ func (m *Machine) dismiss(through entry.Epoch) {
 
 // dismissCaretakers reports whether none can answer another read, and sees to the requests.
 func (l *leader) dismissCaretakers() bool {
-	d := &l.win.dismissal
+	d := &l.dismissal
 	if l.cleared == l.epoch {
 		return true
 	}
 	if d.since == 0 {
-		d.since = l.now
+		d.since, d.askAt = l.now, l.now
 	}
-	l.ask(&d.poll, &d.over, func(p *peer) Message {
-		return &Dismissal{Winner: l.epoch, Over: d.over.Epoch, Attempt: d.id, Voter: d.over.Voters.IncarnationOf(p.name)}
-	})
+	l.askForDismissals(false)
 	// This process goes last, and only if that is enough.
 	if l.closes(&d.over, d.with(l.Self, d.own)) == stillOpen {
 		return false
@@ -47,8 +47,36 @@ func (l *leader) dismissCaretakers() bool {
 	return true
 }
 
+func (m *Machine) askForDismissals(early bool) {
+	d := &m.dismissal
+	m.ask(&d.poll, &d.over, func(p *peer) Message {
+		return &Dismissal{Winner: d.winner, Over: d.over.Epoch, Attempt: d.id, Voter: d.over.Voters.IncarnationOf(p.name), Early: early}
+	})
+}
+
+// dismissEarly does not wait for the bucket if no caretaker has turned up. The old leader is then most likely dead,
+// and if another voter restarted before it had answered, the takeover could never end.
+func (m *Machine) dismissEarly() {
+	d, l := &m.dismissal, m.leader
+	bidding := l == nil && m.put != nil && m.put.head.Epoch == d.winner
+	waiting := l != nil && l.epoch == d.winner && l.cleared != l.epoch && d.since == 0
+	if (bidding || waiting) && regimeOf(d.over.Voters) == quorumMode && m.now >= d.bidAt+m.quorumPatience() && !m.hadCaretaker() &&
+		m.closes(&d.over, d.with(m.Self, d.own)) == stillOpen {
+		m.askForDismissals(true)
+	}
+}
+
+// hadCaretaker allows for a hiccup.
+func (m *Machine) hadCaretaker() bool {
+	return m.ward.epoch > m.dismissed && m.now < m.ward.heardAt+m.quorumPatience()
+}
+
 func (m *Machine) receiveDismissal(from head.Member, d *Dismissal) {
-	m.observeEpoch(d.Winner)
+	if !d.Early {
+		m.observeEpoch(d.Winner)
+	} else if m.sealed < d.Winner-1 || m.hadCaretaker() {
+		return
+	}
 	// A winner that cannot have a quorum would end the reads for nothing.
 	outdated := max(m.sealed, m.epoch-1) >= d.Winner && m.dismissed < d.Winner-1
 	if outdated || m.guest || m.awaitsPredecessor() {
@@ -60,11 +88,11 @@ func (m *Machine) receiveDismissal(from head.Member, d *Dismissal) {
 }
 
 // dismissing reports whether this winner waits for nothing but those answers.
-func (l *leader) dismissing() bool { return l.win.dismissal.since != 0 && l.cleared != l.epoch }
+func (l *leader) dismissing() bool { return l.dismissal.since != 0 && l.cleared != l.epoch }
 
 // dismissalFailed reports whether no more of them are on their way. The winner then steps down, so that the nodes can try again, or save their logs.
 func (l *leader) dismissalFailed() bool {
-	d := &l.win.dismissal
+	d := &l.dismissal
 	return l.dismissing() && l.now >= d.since+l.quorumPatience() && !slices.ContainsFunc(l.peers, func(p *peer) bool {
 		return d.over.Voters.Names(p.name) && l.live(p) && !p.ack.Restoring && !d.answeredBy(p.name)
 	})

@@ -153,6 +153,7 @@ type Dismissal struct {
 	Over    entry.Epoch // of the head that was bid over
 	Attempt uint64
 	Voter   entry.Incarnation // the one that the head names for this node
+	Early   bool              // the sender may yet lose, and only hears no caretaker
 }
 
 // A Custody is all that the caretaker of an epoch says.

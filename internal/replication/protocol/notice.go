@@ -40,9 +40,9 @@ func (m *Machine) giveNotice() {
 
 // judgeNames takes in how a put of the record has failed. A store that takes one write a second to a name, as GCS and R2
 // do, throttles the copies that lose, where any other fails their condition. A notice would there hold up the record of the win
-// for longer than the trip that it saves. A wrong guess costs that trip, once.
-func (m *Machine) judgeNames(err error, hedged bool) {
-	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || hedged && errors.Is(err, bucket.ErrConditionFailed) {
+// for longer than the trip that it saves. A wrong guess costs that trip once, since the next win corrects it.
+func (m *Machine) judgeNames(err error, ofWin bool) {
+	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || ofWin && errors.Is(err, bucket.ErrConditionFailed) {
 		m.namesRest = throttled
 	}
 }

@@ -93,9 +93,10 @@ func (m *Machine) putRecord() {
 	if m.recordAwaited() {
 		copies = m.Hedge
 	}
+	ofWin := copies > 1 && m.leader != nil && !m.leader.opened()
 	send := func(done func(head.NodeVersion, error)) {
 		m.env.PutNode(record, func(stored head.NodeVersion, err error) {
-			m.judgeNames(err, copies > 1)
+			m.judgeNames(err, ofWin)
 			done(stored, err)
 		})
 	}
