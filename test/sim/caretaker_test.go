@@ -348,8 +348,10 @@ func TestATakeoverEndsThoughAVoterRestartsWhileTheBucketHoldsItUp(t *testing.T) 
 					other = rest[1]
 				}
 				other.kill()
-				w.clearWeather()
+				other.weather = weather{}
 				other.start()
+				w.runFor(second)
+				w.clearWeather()
 				w.awaitService(w.config.Lease, rest...)
 				old.start()
 			})
