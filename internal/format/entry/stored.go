@@ -185,11 +185,3 @@ func (kv *KeyValue) Unpacked(buffer []byte) (_ *KeyValue, err error) {
 	}
 	return kv.WithValue(plain), nil
 }
-
-// Packed returns kv with its value packed, if that is loaded and worth it.
-func (kv *KeyValue) Packed() *KeyValue {
-	if !kv.Value.IsPlain() || kv.Value.Len() < PackedBytesMin {
-		return kv
-	}
-	return kv.WithValue(AppendPacked(nil, kv.Value.bytes))
-}

@@ -38,7 +38,7 @@ func (a *Archive) Extend(ctx context.Context, h *head.Head, records []entry.Reco
 	for len(records) > 0 {
 		n := 0
 		for bytes := 0; n < len(records) && bytes < a.opts.PartBytes; n++ {
-			bytes += len(records[n].Bytes()) + int(records[n].ReplacedBytes())
+			bytes += records[n].PlainBytes() + int(records[n].ReplacedBytes())
 		}
 		var c head.Chunk
 		if err := a.Retry(ctx, func() (err error) {

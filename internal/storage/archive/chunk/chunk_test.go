@@ -262,7 +262,7 @@ func TestTheBytesDoNotDependOnTheFormOfAPreviousValue(t *testing.T) {
 			if kv != nil && kv.Value.Packed() {
 				r.Previous[i] = must(kv.Unpacked(nil))
 			} else if kv != nil {
-				r.Previous[i] = kv.Packed()
+				r.Previous[i] = kv.WithValue(entry.AppendPacked(nil, kv.Value.Bytes()))
 			}
 		}
 	}
