@@ -261,7 +261,7 @@ func TestTheBytesDoNotDependOnTheFormOfAPreviousValue(t *testing.T) {
 		for i, kv := range r.Previous {
 			if kv != nil && kv.Value.Packed() {
 				r.Previous[i] = must(kv.Unpacked(nil))
-			} else if kv != nil {
+			} else if kv != nil && kv.Value.Loaded() {
 				r.Previous[i] = kv.WithValue(entry.AppendPacked(nil, kv.Value.Bytes()))
 			}
 		}
