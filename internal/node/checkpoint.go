@@ -52,15 +52,18 @@ func (m checkpointed) State() *store.State { return m.history.Current() }
 
 func (m checkpointed) Flushed() entry.Index { return m.head.Load().Tip.Index }
 
-// SpareBytes puts the checkpoint after the log, the values, the backlog, and a bucket that is on the same disk.
+// SpareBytes puts the checkpoint after the log, the live values, the backlog, and a bucket that is on the same disk.
+// It comes before the room that the value cache would like for garbage: that is gigabytes, and the cache sweeps sooner without it.
 func (m checkpointed) SpareBytes() int64 {
-	spare, err := m.diskSpareBytes()
+	spare, err := wal.OS.FreeBytes(m.DataDir)
+	if len(m.spill.Chunks()) > 0 {
+		spare, err = m.diskSpareBytes()
+		spare -= m.logReserveBytes()
+	}
 	if err != nil {
 		return 0
 	}
-	if spare -= diskReserveBytes; len(m.spill.Chunks()) > 0 {
-		spare -= m.logReserveBytes()
-	}
+	spare -= diskReserveBytes
 	if room := m.ownDisk.Load(); room != nil {
 		spare = min(spare, room.PutBytes-m.checkpoint.DiskBytes())
 	}
