@@ -89,6 +89,10 @@ func TestAWriteWaitsForAValueWhileAnEntryThatItHasReadIsDropped(t *testing.T) {
 		w.putCold([]byte("cold0"), p.valueBytes)
 		old, heal := w.holder(), bucketOutage(w, nil)
 		w.runFor(second)
+		// The memory may have filled before the outage was noticed, and then neither write would be decided.
+		w.until("the backlog has moved to the disk", func() bool {
+			return len(old.process.spill.Chunks()) > 0 && old.process.replica.Route().Accepting
+		})
 		reconnect := w.isolate(old)
 		w.loadsHang = w.now + 6*second
 		old.process.write(w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: []byte("cold1")}}, false), second)
@@ -100,7 +104,7 @@ func TestAWriteWaitsForAValueWhileAnEntryThatItHasReadIsDropped(t *testing.T) {
 		w.runFor(500 * ms)
 		reconnect()
 		w.runFor(7 * second)
-		w.expect(len(old.process.spill.Chunks()) > 0, "the old leader has spilled")
+		w.expect(old.process.archive.Spilled().Tip.Epoch > w.head.Epoch, "the old leader has spilled an heir's entries")
 		heal()
 		w.until("it is answered", func() bool { return x.answered })
 	})
