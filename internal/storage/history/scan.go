@@ -340,6 +340,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit Visitor) erro
 			yield.Yield()
 			records, err := b.Wanted(b.query, d.scratch)
 			if len(records) > 0 {
+				yield.Yield()
 				d.visit = visit(records)
 			}
 			return d, gapThrough(min(b.Last, b.query.Through), err)

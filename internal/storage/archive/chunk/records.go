@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -25,8 +26,12 @@ const (
 	apart
 )
 
-// versionBytesUsual is what a previous version takes beside its value.
-const versionBytesUsual = 24
+const (
+	// versionBytesUsual is what a previous version takes beside its value.
+	versionBytesUsual = 24
+	// bytesBetweenYields take about a fifth of a millisecond to unpack.
+	bytesBetweenYields = 96 << 10
+)
 
 // placeOf is for a record that stores its previous values.
 func placeOf(previous *entry.KeyValue) byte {
@@ -98,6 +103,7 @@ func (d *Decoder) Summaries(block []byte) ([]entry.Record, error) {
 
 // Wanted returns the records with changes that q wants, and has the values that it wants plain. Their entries may have no Bytes.
 func (d *Decoder) Wanted(block []byte, q Query, values *Values) ([]entry.Record, error) {
+	var loaded int // since the last yield
 	return d.decode(block, func(r entry.Record) (bool, error) {
 		own := q.Within(r.Revision, r.Revision)
 		if len(r.Changes) == 0 || own.Empty() {
@@ -107,6 +113,10 @@ func (d *Decoder) Wanted(block []byte, q Query, values *Values) ([]entry.Record,
 			kv := &r.Changes[i]
 			if !own.wantsValue(kv.Key) {
 				continue
+			}
+			if loaded += kv.Value.Len(); loaded >= bytesBetweenYields {
+				yield.Yield()
+				loaded = 0
 			}
 			if err := d.loadPlain(kv, values); err != nil {
 				return false, err
