@@ -380,3 +380,20 @@ func BenchmarkUpdates(b *testing.B) {
 		each("summaries", func() { must(d.Summaries(c.records)) })
 	}
 }
+
+func TestAmongPackedValuesOnlyThoseThatMayShrinkGoIntoTheFrame(t *testing.T) {
+	l := newLog(7)
+	records, _ := l.updates(10, 2000, true)
+	twice := noise(l.Rand, 3000)
+	for _, kv := range []entry.KeyValue{put("noise", noise(l.Rand, 3000), false), put("text", text(l.Rand, 3000), false), put("twice", twice, false), put("twice", twice, false)} {
+		records = append(records, l.write(kv))
+	}
+	c := write(new(Writer), records, 1<<20)
+	values := c.read(c.places)
+	for _, r := range records[10:] {
+		kv := &r.Changes[0]
+		if inFrame := must(values.item(idOf(kv))).packed == nil; inFrame == (string(kv.Key) == "noise") || !bytes.Equal(must(values.Stored(kv)), kv.Value.Stored()) {
+			t.Errorf("%s is in the frame: %t", kv.Key, inFrame)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -20,8 +21,10 @@ const (
 	wordBytes = 8
 	// copyBytesMin leaves shorter matches to the compression, which does better with them.
 	copyBytesMin = 32
-	// The search takes longer steps after each 1<<skipShift bytes without a match.
-	skipShift = 8
+	// Such a match has three of the base's aligned words, of which steps of stepBytes meet one. They
+	// grow after each 1<<skipShift bytes without a match, and stay odd so as to meet every alignment.
+	stepBytes, skipShift = 3, 8
+	hashFactor           = 0x9e3779b185ebca87
 )
 
 // A differ makes differences, in memory that it uses again.
@@ -36,42 +39,65 @@ func (d *differ) append(b, value, base []byte) []byte {
 	if len(base) < copyBytesMin {
 		return codec.AppendBytes(b, value)
 	}
-	hashBits := bits.Len(uint(len(base) / wordBytes * 2))
-	hash := func(word uint64) uint64 { return word * 0x9e3779b185ebca87 >> (64 - hashBits) }
-	places := slices.Grow(d.places[:0], 1<<hashBits)[:1<<hashBits]
-	clear(places)
-	for at := (len(base) - wordBytes) &^ (wordBytes - 1); at >= 0; at -= wordBytes {
-		places[hash(word(base, at))] = int32(at)
-	}
-	d.places = places
-
 	done, copied := 0, 0 // where the last copy ended, in the value and in the base
-	for i := 0; i+wordBytes <= len(value); {
+	addCopy := func(start, from, length int) {
+		b = binary.AppendUvarint(codec.AppendBytes(b, value[done:start]), uint64(length))
+		b = binary.AppendVarint(b, int64(from-copied))
+		done, copied = start+length, from+length
+	}
+	// What the two share at either end is found ten times as fast as anything else.
+	if prefix := SharedBytes(value, base); prefix >= copyBytesMin {
+		addCopy(0, 0, prefix)
+	}
+	suffix := sharedSuffix(value[done:], base[copied:])
+	middle := value[:len(value)-suffix]
+	places, shift := d.index(base, copied, len(base)-suffix)
+
+	for i := done; i+wordBytes <= len(middle); {
 		// Most changes leave what follows them in its place.
-		w, from := word(value, i), copied+i-done
+		w, from := word(middle, i), copied+i-done
 		if from+wordBytes > len(base) || word(base, from) != w {
-			from = int(places[hash(w)])
+			from = int(places[w*hashFactor>>shift])
 		}
 		if word(base, from) != w {
-			i += 1 + (i-done)>>skipShift<<1 // an odd step meets every alignment
+			i += stepBytes + (i-done)>>skipShift<<1
 			continue
 		}
-		start, end := i, i+SharedBytes(value[i:], base[from:])
+		start, end := i, i+SharedBytes(middle[i:], base[from:])
 		for start > done && from > 0 && value[start-1] == base[from-1] {
 			start, from = start-1, from-1
 		}
-		if end-start < copyBytesMin {
-			i++
-			continue
+		if i = end; end-start >= copyBytesMin {
+			addCopy(start, from, end-start)
 		}
-		b = binary.AppendUvarint(codec.AppendBytes(b, value[done:start]), uint64(end-start))
-		b = binary.AppendVarint(b, int64(from-copied))
-		i, done, copied = end, end, from+end-start
 	}
-	if done < len(value) {
+	if suffix > 0 {
+		addCopy(len(middle), len(base)-suffix, suffix)
+	} else if done < len(value) {
 		b = codec.AppendBytes(b, value[done:])
 	}
 	return b
+}
+
+// index returns the places of the aligned words in a stretch of base, and how far to shift a hash for them.
+func (d *differ) index(base []byte, start, end int) (places []int32, shift int) {
+	hashBits := bits.Len(uint((end - start) / wordBytes * 2))
+	d.places, shift = slices.Grow(d.places[:0], 1<<hashBits)[:1<<hashBits], 64-hashBits
+	clear(d.places)
+	for at := end - wordBytes; at >= start; at -= wordBytes {
+		d.places[word(base, at)*hashFactor>>shift] = int32(at)
+	}
+	return d.places, shift
+}
+
+// sharedSuffix returns the length of one that a and b share, in whole copies of the least length.
+func sharedSuffix(a, b []byte) (n int) {
+	for _, step := range [...]int{16 * copyBytesMin, copyBytesMin} {
+		for n+step <= min(len(a), len(b)) && bytes.Equal(a[len(a)-n-step:][:step], b[len(b)-n-step:][:step]) {
+			n += step
+		}
+	}
+	return n
 }
 
 // appendWhole appends the value, of at most so many bytes, that a difference makes from base.

@@ -16,9 +16,9 @@ import (
 //	for each item:
 //	  uvarints  the revision, which is never 0, and the ordinal of the change
 //	  uvarints  the lengths, in the frame, of its value and of its difference
-//	  value     if it is packed, behind its length
+//	  value     in its stored form, behind its length; empty if it is in the frame
 //	byte      0
-//	frame     each item's value if it is plain, and its difference: one zstd frame if that is shorter
+//	frame     each item's other value, which is plain, and its difference: one zstd frame if that is shorter
 //
 // An item has no difference if its previous value is that of the item before.
 

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/squeeze"
@@ -31,11 +33,12 @@ type change struct {
 	kv       *entry.KeyValue
 	previous *entry.KeyValue // nil unless it is to be stored apart
 	ordinal  int
+	asItIs   bool // its value is not to be compressed
 }
 
 // MemoryBytes returns what w keeps.
 func (w *Writer) MemoryBytes() int64 {
-	const changeBytes = 24
+	const changeBytes = 32
 	return int64(cap(w.changes)*changeBytes + cap(w.block) + cap(w.frame) + cap(w.value) + cap(w.previous) + 4*cap(w.differ.places))
 }
 
@@ -83,13 +86,34 @@ func (w *Writer) sorted(records []entry.Record) []change {
 	slices.SortFunc(w.changes, func(a, b change) int {
 		return cmp.Or(bytes.Compare(a.kv.Key, b.kv.Key), cmp.Compare(a.kv.ModRevision, b.kv.ModRevision), a.ordinal-b.ordinal)
 	})
+	markFinal(w.changes)
 	return w.changes
+}
+
+// markFinal marks the values that would gain nothing from the frame. Where most are packed, a plain one that repeats nothing
+// has been tried already, and would cost the frame's readers and writer more than the rest. But it may resemble its key's next.
+func markFinal(changes []change) {
+	packed := 0
+	for i, c := range changes {
+		if changes[i].asItIs = c.kv.Value.Packed(); changes[i].asItIs {
+			packed++
+		}
+	}
+	if 2*packed <= len(changes) {
+		return
+	}
+	for i, c := range changes {
+		sameKey := func(j int) bool { return 0 <= j && j < len(changes) && bytes.Equal(changes[j].kv.Key, c.kv.Key) }
+		if !c.asItIs && IsApart(c.kv.Value) && !sameKey(i-1) && !sameKey(i+1) {
+			changes[i].asItIs = s2.EstimateBlockSize(c.kv.Value.Stored()) < 0
+		}
+	}
 }
 
 func (w *Writer) appendItem(c change, earlier []change) {
 	var packed []byte
 	value := len(w.frame)
-	if v := c.kv.Value; IsApart(v) && v.Packed() {
+	if v := c.kv.Value; IsApart(v) && c.asItIs {
 		packed = v.Stored()
 	} else if IsApart(v) {
 		w.frame = append(w.frame, v.Stored()...)
