@@ -43,3 +43,19 @@ A seed found that a recruit first appended all of its memory to its log, 930 ent
 - **A leader with no quorum waited two leases too.** One seed of 3,000 then took over a minute to mend: a hung request, the old lease, and that wait. It now waits one.
 - **The cache was bounded in bytes alone.** With values of 300 bytes, 3 GB is ten million entries of its index, whatever the node's memory. It now bounds their number too.
 - **A recruit that crashed threw its values away,** since the leader had dropped it before it was back, and fetched them all again 30 s later. A light node now keeps a large cache for four leases.
+- **Two seeds of 4,000 more overran the 5 s that a lasting cut may cost,** with seven nodes, a slow bucket and a tiny backlog. Such plans do so as often without light nodes: 4 of 600, against 2 with. One is kept as a known issue.
+
+## Measured
+
+On nine machines of 8 cores and 24 GB, with 6,000,000 keys (40 GB) and 15,000 to 30,000 writes a second, in one run:
+
+| | a voter | a light node |
+|---|---|---|
+| values on the disk | 21 GB | 2.0 GB, of at most 3 |
+| values from peers; from the bucket | | 171,000; 0 to 3 |
+| share of its processor time for those | 3%, answering | 1%, asking |
+
+**Entries as summaries, with only the watched ranges' values, were not built.** Receiving the whole stream is 12% of a light node's processor time, or a third of a core, and the summaries would keep a part of that.
+It would need subscriptions, a second form of the stream for each node, and a fetch before a new watcher's first event.
+
+In a bulk load of 270 MB/s, one zone's nodes fell behind the leader's memory every few seconds, and restored in half a second each time. Their stream carried less than the other zone confirmed, so a longer log would only make that rarer.

@@ -15,6 +15,13 @@ func TestWritesGoOnThoughTheNamedSuccessorIsStillRestoring(t *testing.T) {
 	}
 }
 
+func TestWritesGoOnThoughTheSmallerSideOfACutTakesOverFirst(t *testing.T) {
+	known.SlowBug(t, "seeds-4", "no write was confirmed for 5s")
+	if _, err := runLightSeed(1050103874, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestANodeThatReadsTwoChunksAtATimeIsBackWithinHalfAMinute(t *testing.T) {
 	known.SlowBug(t, "seeds-5", "waiting until d is back")
 	if _, err := runOutageSeed(990000941, nil); err != nil {
