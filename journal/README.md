@@ -402,6 +402,7 @@ Each is true of the commits that it names.
 - [988](988-a-clone-and-no-backlog.md) A clone, and a node with no backlog
 - [1040](1040-a-caretaker-for-reads.md) A takeover that stops no reads: seal, bid, dismiss
 - [1000](1000-a-value-is-packed-once.md) A value is packed once, unless it needs its neighbours
+- [1041](1041-what-is-left-in-series.md) What a takeover still does in series
 - [1080](1080-a-head-that-a-peer-sends.md) A head that a peer sends
 - [989](989-trying-the-look-at-a-start.md) Trying the look at a start, and the bound on repeated uploads
 - [1030](1030-only-the-link-limits-the-uploads.md) Only the link limits the uploads

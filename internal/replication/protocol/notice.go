@@ -38,7 +38,7 @@ func (m *Machine) giveNotice() {
 	}
 }
 
-// judgeNames takes in how a put of the record has failed. A store that takes one write a second to a name, as GCS and R2
+// judgeNames takes in how a put of the head or the record has failed. A store that takes one write a second to a name, as GCS and R2
 // do, throttles the copies that lose, where any other fails their condition. A notice would there hold up the record of the win
 // for longer than the trip that it saves. A wrong guess costs that trip once, since the next win corrects it.
 func (m *Machine) judgeNames(err error, ofWin bool) {
