@@ -411,6 +411,7 @@ Each is true of the commits that it names.
 - [1050](1050-light-nodes.md) Light nodes
 - [1051](1051-peers-before-the-bucket.md) Peers before the bucket
 - [1052](1052-a-list-keeps-its-view.md) A list keeps its view
+- [1010](1010-the-order-apart-from-the-values.md) A chunk keeps the order apart from the values
 - [1020](1020-layers-and-outlines.md) A snapshot costs what has changed
 - [1060](1060-one-fair-queue.md) One fair queue
 
