@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +55,7 @@ type Retrier struct {
 	// then be in doubt after their first copy, when it is too late to tell a caller to sign in again.
 	strays atomic.Bool
 
-	makeTurns sync.Once
-	turns     chan struct{} // see awaitTurn
+	refused refusedWrites
 }
 
 // DialOptions give a connection the pool, and r's interceptors. Among the caller's

@@ -37,9 +37,6 @@ const (
 	// leaderlessNodesMax is how many attempts may meet a node without a leader before a
 	// caller that requires one is told. The first may only be cut off, or just back.
 	leaderlessNodesMax = 2
-	// turnsMax of a client's writes may be sent again at a time, once an overloaded cluster has refused them. If all
-	// were, a client that goes on making new ones would soon leave the nodes time for nothing but refusals.
-	turnsMax = 32
 )
 
 var errDiverted = status.Error(codes.Unavailable, "cairn: the node's answers arrive too slowly")
@@ -94,23 +91,6 @@ func (l *retryLoop) noteStrain() {
 	if n := l.last.picked.Load(); n != nil {
 		setFlag(&n.traffic.strained)
 	}
-}
-
-// awaitTurn waits until a write that was refused for overload may be sent again, or ctx ends. Call end once that write is over.
-func (r *Retrier) awaitTurn(ctx context.Context) (end func()) {
-	r.makeTurns.Do(func() { r.turns = make(chan struct{}, turnsMax) })
-	began := time.Now()
-	select {
-	case r.turns <- struct{}{}:
-		if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > min(time.Since(began), time.Second) {
-			return func() { <-r.turns }
-		}
-		// In a long line the first is always about to give up, and a copy would only leave it in doubt.
-		<-r.turns
-		<-ctx.Done()
-	case <-ctx.Done():
-	}
-	return func() {}
 }
 
 // progressed starts a new count of failures.

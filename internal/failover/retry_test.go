@@ -2,6 +2,7 @@ package failover
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -93,6 +94,69 @@ func TestOnlySoManyRefusedWritesAreSentAgainAtATimeAndAllGetThrough(t *testing.T
 		}
 		if callers.Wait(); copies.Load() > 2*writes {
 			t.Errorf("%d writes were refused %d times", writes, copies.Load())
+		}
+	})
+}
+
+func TestAFloodIsToldOfRefusalsSoonAndSparesTheClusterMostOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, seconds, deadline = 2000, 5, 4 * time.Second
+		r := &Retrier{Patience: time.Hour, RetryOverload: true}
+		var room, served, copies, late atomic.Int32
+		write := r.exactlyOnce(func(_ context.Context, method string, _, _ any) error {
+			if method != pb.KV_Put_FullMethodName {
+				return nil
+			}
+			if copies.Add(1); room.Add(-1) < 0 {
+				return rpctypes.ErrGRPCRequestTooManyRequests
+			}
+			served.Add(1)
+			return nil
+		})
+		var callers sync.WaitGroup
+		for range 100 * seconds {
+			room.Store(capacity / 100)
+			for range 10 * capacity / 100 {
+				callers.Go(func() {
+					began := time.Now()
+					ctx, cancel := context.WithTimeout(t.Context(), deadline)
+					defer cancel()
+					err := write(ctx, pb.KV_Put_FullMethodName, new(pb.PutRequest), new(pb.PutResponse))
+					if err != nil && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || time.Since(began) > time.Second {
+						late.Add(1)
+					}
+				})
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if callers.Wait(); late.Load() > 0 || served.Load() < seconds*capacity*9/10 || copies.Load() > 3*seconds*capacity {
+			t.Errorf("%d writes were served by %d copies, and %d got no quick answer", served.Load(), copies.Load(), late.Load())
+		}
+		time.Sleep(floodCalm)
+		if r.refused.floods() {
+			t.Error("it is still taken for a flood")
+		}
+	})
+}
+
+func TestARefusedWriteThatNeverGetsThroughIsToldSoBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		write := (&Retrier{Patience: time.Hour, RetryOverload: true}).exactlyOnce(func(_ context.Context, method string, _, _ any) error {
+			if method == pb.KV_Put_FullMethodName {
+				return rpctypes.ErrGRPCRequestTooManyRequests
+			}
+			return nil
+		})
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range 3 * turnsMax {
+			callers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+				defer cancel()
+				if err := write(ctx, pb.KV_Put_FullMethodName, new(pb.PutRequest), new(pb.PutResponse)); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || ctx.Err() != nil {
+					t.Error(err, ctx.Err())
+				}
+			})
 		}
 	})
 }

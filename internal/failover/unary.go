@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
+	mathrand "math/rand/v2"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -239,6 +240,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	if err := w.adoptID(ctx); err != nil {
 		return err
 	}
+	if !w.inDoubt && !r.refused.maySend() {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	for hasTurn := false; ; {
 		if a := aheadOf(ctx); a != nil {
 			w.id = a.id
@@ -260,18 +264,27 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			w.timeout *= 2
 			w.loop.noteStrain()
 		}
+		if err == nil {
+			r.refused.noteAnswer()
+		}
 		if err == nil || !w.noteFailure(ctx, err) {
 			return err
 		}
+		if r.RetryOverload && !w.inDoubt && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			if deadline, ok := ctx.Deadline(); r.refused.noteRefusal() || ok && time.Until(deadline) < 2*pauseMax {
+				return err
+			}
+			if !hasTurn {
+				end := r.refused.awaitTurn(ctx, pauseMax/2+mathrand.N(pauseMax/2))
+				if hasTurn = end != nil; !hasTurn {
+					return err
+				}
+				defer end()
+				w.loop.pause = 0
+			}
+		}
 		if err := w.loop.backOff(ctx, err); err != nil {
 			return err
-		}
-		if r.RetryOverload && !hasTurn && !w.inDoubt && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			hasTurn = true
-			defer r.awaitTurn(ctx)()
-			if ctx.Err() != nil {
-				return status.FromContextError(ctx.Err()).Err()
-			}
 		}
 	}
 }
