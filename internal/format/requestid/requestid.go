@@ -123,7 +123,11 @@ func InDoubt(code codes.Code, err error) error {
 
 // AppliedAt returns the revision in an error that came from Applied.
 func AppliedAt(err error) (revision int64, ok bool) {
-	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
+	text := status.Convert(err).Message()
+	if start, _, _ := strings.Cut(appliedFormat, "%"); !strings.HasPrefix(text, start) { // to scan costs more than all the rest of a refusal
+		return 0, false
+	}
+	_, mismatch := fmt.Sscanf(text, appliedFormat, &revision)
 	return revision, mismatch == nil
 }
 

@@ -46,6 +46,7 @@ type Call struct {
 	// These are for a prompt method: see prompt.go.
 	request       *buffer // while it is being begun
 	screened      bool    // its request, or a frame's worth of it, has passed the Screen
+	screenedOut   bool    // it has not
 	pending       Pending
 	refusedWith   error // see Refuse
 	overdueAt     time.Time

@@ -156,7 +156,8 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		return err
 	}
 	c.pacing.calls++
-	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
+	call := spareCalls.Get().(*Call)
+	*call = Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := c.parseRequest(f)
 	if r.forbidden {
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeProtocol}
@@ -261,10 +262,11 @@ func (c *conn) writeHeaders(id uint32, flags http2.Flags, fields ...string) {
 	c.writeFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, c.block)
 }
 
-// These blocks are in nearly every response.
+// These blocks are in nearly every response, or every one of an overload.
 const (
 	openingBlock = iota
 	successBlock
+	screenedBlock // is the whole response to a call that the Screen has refused
 	repeatedBlocks
 )
 
@@ -296,6 +298,11 @@ func (c *Call) writeStatus(err error) {
 		c.conn.writeRepeated(c.id, http2.FlagHeadersEndStream, successBlock)
 		return
 	}
+	repeats := c.screenedOut && !c.compressed
+	if known := c.conn.repeated[screenedBlock]; repeats && known != nil && errors.Is(err, c.conn.screenedWith) {
+		c.conn.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndStream|http2.FlagHeadersEndHeaders, c.id, known)
+		return
+	}
 	fields := make([]string, 0, 8)
 	if !c.begun {
 		fields = append(fields, repeatedFields[openingBlock]...)
@@ -308,7 +315,9 @@ func (c *Call) writeStatus(err error) {
 	if message := s.Message(); message != "" {
 		fields = append(fields, "grpc-message", escape(message[:min(len(message), statusMessageBytesMax)]))
 	}
-	c.conn.writeHeaders(c.id, http2.FlagHeadersEndStream, fields...)
+	if c.conn.writeHeaders(c.id, http2.FlagHeadersEndStream, fields...); repeats && len(c.conn.block) == len(fields)/2 {
+		c.conn.repeated[screenedBlock], c.conn.screenedWith = slices.Clone(c.conn.block), err
+	}
 }
 
 // stopClient follows the end of a response: whatever else the client has to send is not wanted.
