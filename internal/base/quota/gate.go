@@ -66,6 +66,7 @@ type Ticket struct {
 	enteredAt, passedAt time.Time
 	share               *fair.Share[*Ticket] // is nil unless it is under way
 	counted             int64                // against the window, and its group
+	lone                bool                 // hardly any were under way when it passed
 	older, newer        *Ticket              // in the ring, while that is more than 0
 	settled             chan struct{}
 }
@@ -216,6 +217,7 @@ func (g *Gate) Leave(answered bool, tickets ...*Ticket) {
 }
 
 func (g *Gate) pass(t *Ticket, share *fair.Share[*Ticket], now time.Time) {
+	t.lone = g.window.underWay < probeCost
 	t.share, t.passedAt, t.counted = share, now, g.window.enter(t.Cost, share.GroupHeld())
 	share.Hold(t.Cost, t.counted)
 	t.older, t.newer = g.counted.older, &g.counted

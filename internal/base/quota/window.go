@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,8 +15,8 @@ type window struct {
 	open  bool // nothing waits
 
 	underWay int64
-	base     time.Duration // that a write takes if it meets no queue
-	rate     int64         // the best of rates
+	base     base
+	rate     int64 // the best of rates
 	// least is twice the last size while writes wait here, and those that pass meet no queue. It is otherwise 0.
 	least int64
 
@@ -27,18 +26,17 @@ type window struct {
 	span          sample // the slices since the last rate was taken
 	spanBegan     int64
 	rates         [ratesKept]int64
-	slow          []time.Duration // the means of the last slices, while all are more than the window explains
-	quickest      time.Duration   // the least mean of this period, or 0
-	queuedLooks   int             // in a row, at which writes were waiting
-	queued        bool            // at any look of this period
+	lone          sample // those of its writes that had less than probeCost before them
+	lastMean      time.Duration
+	queuedLooks   int  // in a row, at which writes were waiting
+	queued        bool // at any look of this period
 
 	// While writes wait, none shows the base. So a period then begins with a probe, in which hardly any are let in.
 	probeBegan time.Time // is zero unless there is one
 	probeMoved time.Time // when an earlier write was last answered
 	probed     sample
 	spared     int  // writes of callers that had none under way
-	proved     bool // base is from a probe
-	doubted    bool // it is from writes that may have met a queue
+	proved     bool // there has been one since writes began to wait
 }
 
 // A sample is writes that have been answered.
@@ -61,8 +59,6 @@ const (
 	// Until the rate has been proved, assumedRate may be under way for the target's time, up to assumedMax.
 	assumedRate, assumedMax = 16_000, 1024
 	targetMax               = time.Second
-	// After slowSlices, it is the way that has become slower, as with a slow disk. A stall makes only one.
-	slowSlices = 3
 
 	// A probe is called for once writes have waited for queuedLooksMin.
 	queuedLooksMin = 3
@@ -74,7 +70,7 @@ const (
 )
 
 // target returns what a write should take at most.
-func (w *window) target() time.Duration { return min(w.base*3/2+w.slack, targetMax) }
+func (w *window) target() time.Duration { return min(w.base.Duration*3/2+w.slack, targetMax) }
 
 // size is half as much again as that takes, since one caller gets about two thirds.
 func (w *window) size() int64 {
@@ -112,13 +108,17 @@ func (w *window) enter(cost, groupHeld int64) (counted int64) {
 
 func (w *window) noteAnswer(t *Ticket, now time.Time) {
 	took := now.Sub(t.passedAt)
-	switch w.sample.add(t.Cost, took); {
+	if w.sample.add(t.Cost, took); t.lone {
+		w.lone.add(t.Cost, took)
+	}
+	switch {
 	case w.probeBegan.IsZero():
 	case t.passedAt.Before(w.probeBegan):
 		w.probeMoved = now
-	case t.Waited() > 0 || w.underWay < probeCost: // or it was spared, and went behind the others
+	case t.lone:
 		if w.probed.add(t.Cost, took); w.probed.cost >= probeCost/2 {
-			w.base, w.proved, w.doubted, w.probeBegan = w.probed.mean(), true, false, time.Time{}
+			w.base.noteLone(w.probed.mean())
+			w.proved, w.probeBegan = true, time.Time{}
 		}
 	}
 }
@@ -158,13 +158,16 @@ func (w *window) endSlice() {
 	}
 	mean := w.sample.mean()
 	w.span.add(w.sample.cost, 0)
-	w.sample = sample{}
-	w.noteMean(mean)
+	if w.lone.writes > 0 {
+		w.base.noteLone(w.lone.mean())
+	}
+	w.base.noteSlice(mean, w.expected())
+	w.sample, w.lone, w.lastMean = sample{}, sample{}, mean
 	// Slow writes are answered in lumps, so a rate is taken over as long as one of them takes.
 	if took := time.Duration(w.slice+1-w.spanBegan) * sliceTime; took >= min(mean, targetMax) {
 		copy(w.rates[1:], w.rates[:])
 		w.rates[0] = w.span.cost * 1000 / took.Milliseconds()
-		if size := w.size(); w.queuedLooks > 0 && mean <= w.base+w.base/8 && w.span.cost >= size/4 {
+		if size := w.size(); w.queuedLooks > 0 && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
 			w.least = 2 * size
 		} else {
 			w.least = 0
@@ -178,27 +181,16 @@ func (w *window) expected() time.Duration {
 	return min(max(w.target(), time.Duration(w.size()*int64(time.Second)/max(w.rate, 1))), 2*targetMax)
 }
 
-func (w *window) noteMean(mean time.Duration) {
-	if w.quickest == 0 || mean < w.quickest {
-		w.quickest = mean
-	}
-	if w.base = min(cmp.Or(w.base, mean), mean); mean <= 2*w.expected() {
-		w.slow = w.slow[:0]
-	} else if w.slow = append(w.slow, mean); len(w.slow) == slowSlices {
-		w.base, w.proved, w.doubted, w.slow = slices.Min(w.slow), false, true, w.slow[:0]
-	}
-}
-
 func (w *window) beginPeriod(period int64, now time.Time) {
+	w.base.endPeriod()
 	every := int64(1)
-	for !w.doubted && every < probeEveryMax && time.Duration(every)*periodSlices*sliceTime < probeRarity*w.base {
+	for !w.base.doubted && every < probeEveryMax && time.Duration(every)*periodSlices*sliceTime < probeRarity*w.base.Duration {
 		every *= 2
 	}
-	switch {
-	case !w.queued && w.quickest > 0:
-		w.base, w.proved, w.doubted = w.quickest, false, false
-	case w.queuedLooks >= queuedLooksMin*int(every) && !w.isOpening() && period%every == 0 && w.probeBegan.IsZero():
+	// One that is not held back takes part too if its writes are slow, or they would spoil the others' probes.
+	inDoubt := w.queuedLooks >= queuedLooksMin*int(every) || w.base.doubted || w.lastMean > w.target()
+	if inDoubt && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
 		w.probeBegan, w.probeMoved, w.probed, w.spared = now, now, sample{}, 0
 	}
-	w.period, w.quickest, w.queued = period, 0, false
+	w.period, w.proved, w.queued = period, w.proved && w.queued, false
 }
