@@ -18,6 +18,7 @@ const (
 	Handshaking   Work = iota // one step of TLS
 	Hashing                   // a password
 	Decoding                  // a large request
+	Listing // some hundreds of keys, until they are encoded
 	Reading                   // many keys
 	ReadingRecent             // many keys at an old revision that the node has itself
 	ReadingPast               // many keys at an old revision, which may have to wait for the bucket
@@ -47,7 +48,7 @@ func newQueues() queues {
 	return queues{
 		Handshaking: newQueue(2 * cores), ReadingRecent: newQueue(2 * cores), ReadingPast: newQueue(2 * cores),
 		Hashing: newQueue(cores / 2), Decoding: newQueue(cores / 2), Reading: newQueue(cores / 2),
-		Renewing: newQueue(operationsMax),
+		Listing: newQueue(cores * 3 / 2), Renewing: newQueue(operationsMax),
 	}
 }
 

@@ -39,6 +39,8 @@ type cost struct {
 	// rangesPast says that such a read has a range. All that has changed in that since is
 	// worked out, however few keys it asks for, or has now.
 	rangesPast bool
+	// isResponse says that nothing is left to do after the work but to send its result.
+	isResponse bool
 }
 
 func (s *Server) costOf(state *store.State, r *pb.TxnRequest) cost {
@@ -120,11 +122,36 @@ func inMemory(view store.View) bool {
 	return is
 }
 
+// listInTurn is readInTurn, but a list that is too short for that takes a turn as well. Most of its
+// work is encoding, so the call keeps the turn. A thousand such lists at once would leave no processor to anyone else.
+func (s *Server) listInTurn(ctx context.Context, c cost, read func() error) error {
+	if !c.isResponse || c.read < keysPerUnit || c.isCostly() {
+		return s.readInTurn(ctx, c, read)
+	}
+	if grpcserver.InHurry(ctx) { // its response would be too large for that anyway
+		return grpcserver.ErrWouldWait
+	}
+	call, began := grpcserver.CallOf(ctx), time.Now()
+	end, err := call.Account().Begin(ctx, quota.Listing, 1)
+	if call.Count(grpcserver.Queue, time.Since(began)); err != nil {
+		return err
+	}
+	call.KeepTurn(&end)
+	if err = read(); err != nil {
+		call.KeepTurn(nil)
+	}
+	return err
+}
+
+func (c *cost) isCostly() bool {
+	return c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit > cheapMax || c.rangesPast
+}
+
 // readInTurn runs read, after any wait that c calls for.
 func (s *Server) readInTurn(ctx context.Context, c cost, read func() error) error {
 	work := quota.Reading
 	switch {
-	case c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit <= cheapMax && !c.rangesPast:
+	case !c.isCostly():
 		return read()
 	case c.oldest > 0 && s.history.IsLocal(c.oldest):
 		work = quota.ReadingRecent

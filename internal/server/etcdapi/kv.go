@@ -51,7 +51,7 @@ func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool,
 		return nil, err
 	}
 	revision := state.Revision() // a slow read of the past must not keep the whole state alive
-	work := cost{state: state}
+	work := cost{state: state, isResponse: true}
 	work.addRange(r)
 	work.state, work.rangesPast = nil, work.rangesPast && !inMemory(view)
 	var response *pb.RangeResponse

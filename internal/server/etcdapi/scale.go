@@ -37,6 +37,9 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 		if hurried {
 			return s.loadNoWait(kvs)
 		}
+		if store.UnloadedBytes(kvs) > 0 {
+			call.KeepTurn(nil)
+		}
 		defer grpcserver.CountSince(ctx, grpcserver.Bucket, time.Now())
 		return source(ctx, kvs)
 	}
@@ -47,7 +50,7 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 	}
 	for {
 		sc.weight = 0
-		err := s.readInTurn(ctx, work, func() error { return f(load, sc) })
+		err := s.listInTurn(ctx, work, func() error { return f(load, sc) })
 		switch {
 		case err == nil && sc.room.Bytes() > 0:
 			sc.room.Resize(sc.weight)

@@ -41,6 +41,7 @@ type Call struct {
 	IsWrite bool
 
 	room     atomic.Pointer[quota.Room] // see Keep
+	endTurn atomic.Pointer[func()] // see KeepTurn
 	finished atomic.Bool                // its handler has returned, and its response is written
 
 	// These are for a prompt method: see prompt.go.
@@ -109,6 +110,17 @@ func (c *Call) Keep(room *quota.Room) {
 	}
 }
 
+// KeepTurn takes over a turn at the processors, which may be nil, and ends the last. It ends this one once the
+// call's next response is encoded. Whoever calls it must wait for nothing until then.
+func (c *Call) KeepTurn(end *func()) {
+	if end == nil && c.endTurn.Load() == nil {
+		return
+	}
+	if last := c.endTurn.Swap(end); last != nil {
+		(*last)()
+	}
+}
+
 // Fit resizes the room that the call keeps, and reports whether there is one.
 func (c *Call) Fit(bytes int64) bool {
 	room := c.room.Swap(nil)
@@ -165,6 +177,7 @@ func (c *Call) finish(err error, now time.Duration) (wrote bool) {
 		c.conn.server.options.Ended(c, now-c.began, err)
 	}
 	c.finished.Store(true)
+	c.KeepTurn(nil)
 	c.room.Swap(nil).Release()
 	c.account.Release(quota.Bytes, c.charged)
 	c.releaseStream()

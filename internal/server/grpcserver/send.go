@@ -130,6 +130,7 @@ func (c *Call) announcement(size int) []byte {
 }
 
 func (c *Call) write(m outgoing) error {
+	c.KeepTurn(nil)
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	c.blocked = true // is seen only while the lock is let go
