@@ -11,8 +11,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // A Resource is something that a node has only so much of.
@@ -86,10 +84,7 @@ type Account struct {
 }
 
 func (l *Ledger) newAccount(address string) *Account {
-	return &Account{
-		ledger: l, address: address, queues: l.queues.halved(),
-		responses: responses{line: wait.NewLine(), freed: make(chan struct{}, 1)},
-	}
+	return &Account{ledger: l, address: address, queues: l.queues.halved()}
 }
 
 // NewLedger returns a ledger in which nothing is held.

@@ -13,34 +13,88 @@ import (
 // A response waits for room where a request would be refused. It waits only with empty hands,
 // so no two can wait for each other. But requests hold bytes too, until they are answered, and
 // may fill a client's share. So the first in each client's line may overdraw: it gets room that
-// is beyond the limit, and counts against nobody. A client has one overdraft at a time, and all
-// together have one share of them. Its line thus moves as long as it reads what it is sent.
+// is beyond the limit, and counts against nobody. A line has one overdraft at a time, and all
+// together have one share of them. It thus moves as long as its client reads what it is sent.
+//
+// A client may be many processes, and one of those may be paused. So once an overdraft has lasted
+// long, the responses for other connections go over to the client's next line.
 
-// roomInterval is how often the first in a line looks for room that other clients have made.
-const roomInterval = 20 * time.Millisecond
+const (
+	// roomInterval is how often the first in a line looks for room that other clients have made.
+	roomInterval = 20 * time.Millisecond
+	// An overdraft is stuck after overdraftStuckAfter. A client has linesMax lines.
+	overdraftStuckAfter = 2 * time.Second
+	linesMax            = 4
+)
 
 // responses is an Account's part in this.
 type responses struct {
-	admitting sync.Mutex   // is held from finding room to taking it, or two responses might take the same
-	bytes     atomic.Int64 // that its Rooms have, but for an overdraft
-	overdrawn atomic.Bool
-	line      wait.Line
-	freed     chan struct{} // wakes the first
-	moved     time.Time     // when the first last got room; is the first's
+	admitting sync.Mutex                             // is held from finding room to taking it, or two responses might take the same
+	bytes     atomic.Int64                           // that its Rooms have, but for an overdraft
+	lines     [linesMax]atomic.Pointer[responseLine] // are made when they are first needed
+}
+
+type responseLine struct {
+	wait.Line
+	freed chan struct{} // wakes the first
+	moved time.Time     // when the first last got room; is the first's
+
+	mu         sync.Mutex    // guards what follows
+	overdraft  *time.Timer   // is nil unless there is one
+	connection any           // that it is for
+	stuck      chan struct{} // is closed while it is
+}
+
+func (r *responses) line(i int) *responseLine {
+	if r.lines[i].Load() == nil {
+		r.lines[i].CompareAndSwap(nil, &responseLine{Line: wait.NewLine(), freed: make(chan struct{}, 1), stuck: make(chan struct{})})
+	}
+	return r.lines[i].Load()
+}
+
+// beginOverdraft reports false if l has one already.
+func (l *responseLine) beginOverdraft(connection any) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.overdraft != nil {
+		return false
+	}
+	stuck := l.stuck
+	l.connection, l.overdraft = connection, time.AfterFunc(overdraftStuckAfter, func() { close(stuck) })
+	return true
+}
+
+func (l *responseLine) endOverdraft() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.overdraft.Stop() {
+		l.stuck = make(chan struct{})
+	}
+	l.connection, l.overdraft = nil, nil
+}
+
+// stuckFor returns a channel that is closed once the overdraft is stuck, or nil if that is the connection's own.
+func (l *responseLine) stuckFor(connection any) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.overdraft != nil && l.connection == connection {
+		return nil
+	}
+	return l.stuck
 }
 
 // A Room is the bytes in flight of one response. It is for one goroutine at a time.
 type Room struct {
 	account   *Account
 	bytes     int64
-	overdrawn bool
+	overdrawn *responseLine // or nil
 }
 
 // Room returns a Room of no size.
 func (a *Account) Room() Room { return Room{account: a} }
 
 // Line returns the one in which a's responses wait for room.
-func (a *Account) Line() wait.Line { return a.responses.line }
+func (a *Account) Line() wait.Line { return a.responses.line(0).Line }
 
 // Share returns the most that one client may hold of r.
 func (a *Account) Share(r Resource) int64 { return a.ledger.limits[r] - a.ledger.limits[r]/4 }
@@ -69,7 +123,7 @@ func (r *Room) TryGrow(bytes int64) bool {
 // fits reports whether r may be as large as bytes, of which uncounted have yet to be counted.
 func (r *Room) fits(bytes, uncounted int64) bool {
 	a, l := r.account, r.account.ledger
-	if r.overdrawn {
+	if r.overdrawn != nil {
 		// What is forced on a ledger has no bound but that no more responses are made.
 		return l.overdrafts.Load()+uncounted <= max(a.Share(Bytes), bytes) && l.held[Bytes].Load() < l.limits[Bytes]
 	}
@@ -79,44 +133,62 @@ func (r *Room) fits(bytes, uncounted int64) bool {
 
 // Await lets go of r, and waits behind its client's earlier responses until it can be as large
 // as bytes. The caller must hold nothing that they may wait for. It fails if ctx ends, or if it
-// has waited for patience and the line has not moved in that time.
-func (r *Room) Await(ctx context.Context, bytes int64, patience time.Duration) error {
+// has waited for patience and the line has not moved in that time. connection is equal for the responses that go the same way.
+func (r *Room) Await(ctx context.Context, bytes int64, patience time.Duration, connection any) error {
 	r.Release()
-	own, began := &r.account.responses, time.Now()
-	if err := own.line.Join(ctx); err != nil {
-		return err
-	}
-	defer own.line.Leave()
-	for !r.TryGrow(bytes) && !r.tryOverdraw(bytes) {
-		if min(time.Since(began), time.Since(own.moved)) > patience {
-			r.account.ledger.refused[Bytes].Add(1)
-			return fmt.Errorf("too many %v: other responses have left no room for %v (--%s)", Bytes, patience, Bytes.Flag())
+	for i, began := 0, time.Now(); ; {
+		l := r.account.responses.line(i)
+		var stuck <-chan struct{}
+		if i+1 < linesMax {
+			stuck = l.stuckFor(connection)
 		}
-		select {
-		case <-own.freed:
-		case <-time.After(roomInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if served, err := r.awaitIn(ctx, l, stuck, bytes, began.Add(patience), patience, connection); served || err != nil {
+			return err
+		}
+		if l.stuckFor(connection) != nil {
+			i++
 		}
 	}
-	own.moved = time.Now()
-	return nil
 }
 
-func (r *Room) tryOverdraw(bytes int64) bool {
-	if r.account.responses.overdrawn.Swap(true) {
+// awaitIn is Await in one line, which it leaves unserved if stuck is closed.
+func (r *Room) awaitIn(ctx context.Context, l *responseLine, stuck <-chan struct{}, bytes int64, until time.Time, patience time.Duration, connection any) (served bool, _ error) {
+	if first, err := l.JoinUnless(ctx, stuck); !first {
+		return false, err
+	}
+	defer l.Leave()
+	for !r.TryGrow(bytes) && !r.tryOverdraw(l, bytes, connection) {
+		if time.Now().After(until) && time.Since(l.moved) > patience {
+			r.account.ledger.refused[Bytes].Add(1)
+			return false, fmt.Errorf("too many %v: other responses have left no room for %v (--%s)", Bytes, patience, Bytes.Flag())
+		}
+		select {
+		case <-l.freed:
+		case <-time.After(roomInterval):
+		case <-stuck:
+			return false, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	l.moved = time.Now()
+	return true, nil
+}
+
+func (r *Room) tryOverdraw(l *responseLine, bytes int64, connection any) bool {
+	if !l.beginOverdraft(connection) {
 		return false
 	}
-	if r.overdrawn = true; !r.TryGrow(bytes) {
-		r.overdrawn = false
-		r.account.responses.overdrawn.Store(false)
+	if r.overdrawn = l; !r.TryGrow(bytes) {
+		r.overdrawn = nil
+		l.endOverdraft()
 	}
-	return r.overdrawn
+	return r.overdrawn != nil
 }
 
 // Resize makes r as large as bytes, whether or not there is room.
 func (r *Room) Resize(bytes int64) {
-	if a, more := r.account, bytes-r.bytes; r.overdrawn {
+	if a, more := r.account, bytes-r.bytes; r.overdrawn != nil {
 		a.ledger.overdrafts.Add(more)
 	} else {
 		a.responses.bytes.Add(more)
@@ -127,15 +199,18 @@ func (r *Room) Resize(bytes int64) {
 
 // Release gives back all of r, which may be nil.
 func (r *Room) Release() {
-	if r == nil || r.bytes == 0 && !r.overdrawn {
+	if r == nil || r.bytes == 0 && r.overdrawn == nil {
 		return
 	}
 	r.Resize(0)
-	if r.overdrawn {
-		r.overdrawn = false
-		r.account.responses.overdrawn.Store(false)
+	l := r.account.responses.lines[0].Load()
+	if r.overdrawn != nil {
+		l, r.overdrawn = r.overdrawn, nil
+		l.endOverdraft()
 	}
-	wait.Wake(r.account.responses.freed)
+	if l != nil {
+		wait.Wake(l.freed)
+	}
 }
 
 // Borrow is Reserve for a response that has been made already, and so cannot wait. If it

@@ -18,7 +18,7 @@ func TestResponsesGetRoomInTurnThoughTheirRequestsFillTheShare(t *testing.T) {
 			all.Go(func() {
 				room := a.Room()
 				defer room.Release()
-				if err := room.Await(t.Context(), 600, 2*time.Second); err != nil { // the line takes far longer, but moves
+				if err := room.Await(t.Context(), 600, 2*time.Second, nil); err != nil { // the line takes far longer, but moves
 					t.Error(err)
 				}
 				if held := l.Usage()[Bytes].Held; held != a.Share(Bytes)+600 {
@@ -42,7 +42,7 @@ func TestResponsesThatAreNotReadAreBoundedAndLeaveRoomForRequests(t *testing.T) 
 		l := NewLedger(Limits{Bytes: limit})
 		for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 			a := l.User(name)
-			for room := a.Room(); room.Await(t.Context(), limit/5, time.Second) == nil; room = a.Room() {
+			for room := a.Room(); room.Await(t.Context(), limit/5, time.Second, nil) == nil; room = a.Room() {
 			}
 			if err := a.Take(Bytes, 1); err != nil {
 				t.Errorf("a request of %s: %v", name, err)
@@ -50,6 +50,29 @@ func TestResponsesThatAreNotReadAreBoundedAndLeaveRoomForRequests(t *testing.T) 
 		}
 		if u := l.Usage()[Bytes]; u.Held > limit+limit*3/4 || u.Refusals != 6 {
 			t.Errorf("%+v", u)
+		}
+	})
+}
+
+func TestAConnectionThatHasStoppedReadingKeepsItsClientsOthersWaitingOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, patience = 1 << 30, 20 * time.Second
+		l := NewLedger(Limits{Bytes: limit})
+		a := l.User("a")
+		var paused sync.WaitGroup
+		for range 30 {
+			paused.Go(func() { _ = new(a.Room()).Await(t.Context(), limit/10, patience, "paused") }) // most find no room
+		}
+		synctest.Wait()
+		for i := range 3 {
+			began, room := time.Now(), a.Room()
+			if err := room.Await(t.Context(), limit/10, patience, "other"); err != nil || time.Since(began) > overdraftStuckAfter || i > 0 && time.Since(began) > 0 {
+				t.Errorf("response %d got %v after %v", i, err, time.Since(began))
+			}
+			room.Release()
+		}
+		if paused.Wait(); l.Usage()[Bytes].Held > limit*6/10 {
+			t.Errorf("the paused one holds %+v", l.Usage()[Bytes])
 		}
 	})
 }

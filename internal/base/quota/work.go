@@ -18,7 +18,7 @@ const (
 	Handshaking   Work = iota // one step of TLS
 	Hashing                   // a password
 	Decoding                  // a large request
-	Listing // some hundreds of keys, until they are encoded
+	Listing                   // some hundreds of keys, until they are encoded
 	Reading                   // many keys
 	ReadingRecent             // many keys at an old revision that the node has itself
 	ReadingPast               // many keys at an old revision, which may have to wait for the bucket

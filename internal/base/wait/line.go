@@ -18,5 +18,17 @@ func (l Line) Join(ctx context.Context) error {
 	}
 }
 
+// JoinUnless is Join, but gives up its place and reports false if stop is closed first.
+func (l Line) JoinUnless(ctx context.Context, stop <-chan struct{}) (first bool, _ error) {
+	select {
+	case l.first <- struct{}{}:
+		return true, nil
+	case <-stop:
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
 // Leave makes the next one first.
 func (l Line) Leave() { <-l.first }

@@ -158,7 +158,7 @@ func onlyReads(request any) bool {
 
 // Await gives up once the client's line has stood still for as long as a write may take.
 func (s *Frontend) Await(ctx context.Context, room *quota.Room, bytes int64) error {
-	return room.Await(ctx, bytes, cmp.Or(s.options.WriteTimeout, DefaultWriteTimeout))
+	return room.Await(ctx, bytes, cmp.Or(s.options.WriteTimeout, DefaultWriteTimeout), connectionOf(ctx))
 }
 
 // An OversizeError is why there is no room for a response.

@@ -41,7 +41,7 @@ type Call struct {
 	IsWrite bool
 
 	room     atomic.Pointer[quota.Room] // see Keep
-	endTurn atomic.Pointer[func()] // see KeepTurn
+	endTurn  atomic.Pointer[func()]     // see KeepTurn
 	finished atomic.Bool                // its handler has returned, and its response is written
 
 	// These are for a prompt method: see prompt.go.
