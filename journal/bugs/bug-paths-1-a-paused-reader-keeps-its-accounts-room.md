@@ -1,6 +1,9 @@
 # paths-1: a paused client keeps its account's room for responses
 
-**Still open** where the client's HTTP/2 window fills before its socket does. [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) has the case of a full socket.
+**Fixed,** without cutting anybody off. The paused connection held its account's only overdraft, and stood first in its only line. Once an overdraft has lasted 2 s, responses for other connections now go to a further line with an overdraft of its own.
+An account has four, so four paused processes under one name can still hold up the rest. The test below passes, and is no longer marked. The rest of this page is from before that.
+
+It was open where the client's HTTP/2 window fills before its socket does. [clients-E6](bug-clients-E6-a-paused-reader-is-cut-off.md) has the case of a full socket.
 
 **Found** by an independent test of the fixes, with real processes. A node of 1 GiB had 100 keys of 100 KB. A stock Go client had 30 lists under way when it, or its proxy, got SIGSTOP.
 Each list of another process at that address then waited 20 s, and failed with `ResourceExhausted`, for all the 150 s that were tried. A read of one key worked, and so did a list from another address. After SIGKILL instead, a list took 0.3 s.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A pausedSocket passes nothing on while pause is locked.
@@ -31,7 +30,7 @@ func (s pausedSocket) Read(b []byte) (int, error) {
 }
 
 func TestAPausedClientWhoseWindowIsFullGetsNoListAtItsAddressRefused(t *testing.T) {
-	known.SlowBug(t, "paths-1", "the other client was told .*left no room")
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--memory-bytes", "1GiB"}})
 	ctx, other := clustertest.Context(t), clustertest.Client(t, c.Endpoints()...)
 	for i := range 100 {

@@ -115,12 +115,14 @@ func (s *Server) screen(rpc *grpcserver.Call, head []byte, size int) error {
 	return Screen(s.gate, rpc, head, func() fair.Caller { return s.lineOf(rpc.Hurried(), CostOfPut(size)) })
 }
 
-// Screen is the body of a grpcserver.Screen, for a node or a proxy. It refuses a new put whose line is full, or whose
-// connection has as many responses to writes that it does not take. Those are a queue too, and one that no gate sees.
+// Screen is the body of a grpcserver.Screen, for a node or a proxy. It refuses a new put whose line is full. Its connection can have queues
+// too, which no gate sees: as many responses to writes that the client does not take, or requests that spend their time in arriving.
 func Screen(gate *quota.Gate, rpc *grpcserver.Call, head []byte, line func() fair.Caller) error {
-	rpc.IsWrite = isPut(rpc, head)
-	deaf := rpc.UnsentWrites() >= quota.PatientWritesMax
-	if rpc.IsWrite && (deaf || gate.IsFull()) && IsNew(rpc) && (deaf || gate.Refuses(line(), false)) {
+	if rpc.IsWrite = isPut(rpc, head); !rpc.IsWrite {
+		return nil
+	}
+	jammed := rpc.UnsentWrites() >= quota.PatientWritesMax || rpc.CameLate()
+	if (jammed || gate.IsFull()) && IsNew(rpc) && (jammed || gate.Refuses(line(), false)) {
 		return overloaded(rpc.Hurried())
 	}
 	return nil
