@@ -167,7 +167,7 @@ func (w *window) endSlice() {
 	if took := time.Duration(w.slice+1-w.spanBegan) * sliceTime; took >= min(mean, targetMax) {
 		copy(w.rates[1:], w.rates[:])
 		w.rates[0] = w.span.cost * 1000 / took.Milliseconds()
-		if size := w.size(); w.queuedLooks > 0 && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
+		if size := w.size(); w.queuedLooks > 0 && !w.base.doubted && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
 			w.least = 2 * size
 		} else {
 			w.least = 0

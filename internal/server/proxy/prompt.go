@@ -88,7 +88,7 @@ func (c *promptCall) Finish(ctx context.Context) (_ any, err error) {
 		return grpcserver.Encoded(response), nil
 	}
 	defer c.ahead.Close()
-	defer func() { c.leave(err == nil) }()
+	defer func() { c.leave(wasDecided(ctx, err)) }()
 	intercept := m.frontend.Intercepted(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := handler(c.ahead.Continue(ctx), request)
 		m.monitor.observeCall(m.path, c.began, err)

@@ -2,10 +2,13 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/fair"
@@ -63,6 +66,11 @@ func (m method) respondInTurn(ctx context.Context, request proto.Message, interc
 		return nil, workarounds.ForWholeCall(ctx, nil, err)
 	}
 	response, err := m.respond(ctx, request, intercept)
-	m.gate.Leave(err == nil, ticket)
+	m.gate.Leave(wasDecided(ctx, err), ticket)
 	return response, err
+}
+
+// wasDecided reports whether the cluster has done the work of a write, whatever its verdict.
+func wasDecided(ctx context.Context, err error) bool {
+	return err == nil || ctx.Err() == nil && status.Code(err) != codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 }
