@@ -100,15 +100,13 @@ func (q *Queue[T]) Push(c Caller, cost int64, item T) {
 	member := q.shareOf(c)
 	member.line.Push(request[T]{item, max(cost, 1)})
 	member.count(+1)
-	if member.waiting == 1 {
-		q.list(member)
-	}
+	q.list(member)
 }
 
 // Pop takes the request whose turn it is, and returns its caller's Share, or nil if there is none within the limit.
 // The Share is good until the next change to q, or for as long as it holds anything.
 //
-// A caller that has been passed over is not looked at again until its own Release, or Reconsider.
+// A caller that has been passed over is not looked at again until its own Push or Release, or Reconsider.
 func (q *Queue[T]) Pop(limit Limit, crowded bool) (item T, _ *Share[T]) {
 	for q.HasTurns() {
 		group := q.root.turns[0]

@@ -171,7 +171,9 @@ func (g *Gate) Enter(t *Ticket, now time.Time) (passes bool) {
 		t.settled = make(chan struct{})
 	}
 	g.queue.Push(t.Caller, t.Cost, t)
-	g.waiting.Add(1)
+	if g.waiting.Add(1); g.window.habit.size() > g.window.underWay { // its credit grows though nothing leaves
+		g.settle(g.admit(nil, now))
+	}
 	return false
 }
 

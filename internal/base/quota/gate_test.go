@@ -215,6 +215,33 @@ func TestWhatAFailoverHasLeftGoesAsFastAsTheClusterCanTakeIt(t *testing.T) {
 	})
 }
 
+func TestASteadyLoadIsNotHeldBackWhileCommitsAreSlowForAMoment(t *testing.T) {
+	const slow = 150 * ms
+	onRig(t, 60_000, func(r *rig) {
+		c := &client{rate: 20_000}
+		r.run(2*time.Second, c)
+		for range 10 {
+			r.commit = slow
+			r.run(400*ms, c)
+			slowest := c.slowest
+			r.commit = tick
+			if r.run(700*ms, c); max(slowest, c.slowest) > slow+10*ms {
+				t.Fatalf("a write took %v", max(slowest, c.slowest))
+			}
+		}
+	})
+}
+
+func TestAFloodOnABusyClusterKeepsNoModestCallerWaiting(t *testing.T) {
+	onRig(t, 40_000, func(r *rig) {
+		modest, busy := &client{rate: 100}, &client{rate: 15_000}
+		r.run(2*time.Second, modest, busy)
+		if r.run(8*time.Second, modest, busy, &client{rate: 100_000}); modest.refused+busy.refused > 0 || modest.tookOver50 > 0 {
+			t.Errorf("%d writes were refused, and the slowest modest one took %v", modest.refused+busy.refused, modest.slowest)
+		}
+	})
+}
+
 func TestAnOverloadKeepsTheClusterBusyAndIsRefusedSoonAndEnds(t *testing.T) {
 	const capacity = 10_000
 	for name, after := range map[string]client{"a calm": {rate: capacity / 2}, "a heavy client that persists": {loop: 4096}} {

@@ -16,6 +16,7 @@ type window struct {
 
 	underWay int64
 	base     base
+	habit    habit
 	rate     int64 // the best of rates
 	// least is twice the last size while writes wait here, and those that pass meet no queue. It is otherwise 0.
 	least int64
@@ -26,7 +27,6 @@ type window struct {
 	span          sample // the slices since the last rate was taken
 	spanBegan     int64
 	rates         [ratesKept]int64
-	lone          sample // those of its writes that had less than probeCost before them
 	lastMean      time.Duration
 	queuedLooks   int  // in a row, at which writes were waiting
 	queued        bool // at any look of this period
@@ -94,7 +94,7 @@ func (w *window) limit() fair.Limit {
 	return limit
 }
 
-func (w *window) usualRoom() int64 { return fair.Room(w.size(), w.underWay) }
+func (w *window) usualRoom() int64 { return fair.Room(max(w.size(), w.habit.size()), w.underWay) }
 
 // spares reports whether a caller that has nothing under way may pass though there is no room.
 func (w *window) spares() bool { return !w.probeBegan.IsZero() && w.spared < sparedMax }
@@ -103,13 +103,14 @@ func (w *window) spares() bool { return !w.probeBegan.IsZero() && w.spared < spa
 func (w *window) enter(cost, groupHeld int64) (counted int64) {
 	counted = min(cost, max((w.usualRoom()-groupHeld)/(2*fair.FreeFactor), 1))
 	w.underWay += counted
+	w.habit.spend(cost)
 	return counted
 }
 
 func (w *window) noteAnswer(t *Ticket, now time.Time) {
 	took := now.Sub(t.passedAt)
 	if w.sample.add(t.Cost, took); t.lone {
-		w.lone.add(t.Cost, took)
+		w.base.lone.add(t.Cost, took)
 	}
 	switch {
 	case w.probeBegan.IsZero():
@@ -117,7 +118,7 @@ func (w *window) noteAnswer(t *Ticket, now time.Time) {
 		w.probeMoved = now
 	case t.lone:
 		if w.probed.add(t.Cost, took); w.probed.cost >= probeCost/2 {
-			w.base.noteLone(w.probed.mean())
+			w.base.endSample()
 			w.proved, w.probeBegan = true, time.Time{}
 		}
 	}
@@ -136,14 +137,15 @@ func (w *window) look(queued bool) {
 
 // advance is called before each use.
 func (w *window) advance(now time.Time) {
-	if !w.probeBegan.IsZero() && now.Sub(w.probeMoved) > 4*w.target() { // what is under way is stuck
+	if !w.probeBegan.IsZero() && now.Sub(w.probeMoved) > 4*max(w.target(), w.lastMean) { // what is under way is stuck
 		w.probeBegan = time.Time{}
 	}
+	w.habit.advance(now)
 	slice := now.UnixNano() / int64(sliceTime)
 	if slice == w.slice || slice == w.slice-1 { // callers read the clock before they take their turns
 		return
 	}
-	w.endSlice()
+	w.endSlice(now)
 	if w.slice = slice; slice < w.spanBegan || w.underWay == 0 && w.span.writes == 0 {
 		w.spanBegan = slice
 	}
@@ -152,22 +154,22 @@ func (w *window) advance(now time.Time) {
 	}
 }
 
-func (w *window) endSlice() {
+func (w *window) endSlice(now time.Time) {
 	if w.sample.writes == 0 {
 		return
 	}
 	mean := w.sample.mean()
 	w.span.add(w.sample.cost, 0)
-	if w.lone.writes > 0 {
-		w.base.noteLone(w.lone.mean())
-	}
-	w.base.noteSlice(mean, w.expected())
-	w.sample, w.lone, w.lastMean = sample{}, sample{}, mean
+	w.base.noteSlice(mean)
+	w.sample, w.lastMean = sample{}, mean
 	// Slow writes are answered in lumps, so a rate is taken over as long as one of them takes.
 	if took := time.Duration(w.slice+1-w.spanBegan) * sliceTime; took >= min(mean, targetMax) {
 		copy(w.rates[1:], w.rates[:])
 		w.rates[0] = w.span.cost * 1000 / took.Milliseconds()
-		if size := w.size(); w.queuedLooks > 0 && !w.base.doubted && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
+		if w.queuedLooks == 0 && mean <= w.target() {
+			w.habit.noteEasySlice(w.rates[0], now)
+		}
+		if size := w.size(); w.queuedLooks > 0 && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
 			w.least = 2 * size
 		} else {
 			w.least = 0
@@ -182,14 +184,15 @@ func (w *window) expected() time.Duration {
 }
 
 func (w *window) beginPeriod(period int64, now time.Time) {
-	w.base.endPeriod()
+	w.base.endSample()
 	every := int64(1)
-	for !w.base.doubted && every < probeEveryMax && time.Duration(every)*periodSlices*sliceTime < probeRarity*w.base.Duration {
+	for every < probeEveryMax && time.Duration(every)*periodSlices*sliceTime < probeRarity*w.base.Duration {
 		every *= 2
 	}
 	// One that is not held back takes part too if its writes are slow, or they would spoil the others' probes.
-	inDoubt := w.queuedLooks >= queuedLooksMin*int(every) || w.base.doubted || w.lastMean > w.target()
-	if inDoubt && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
+	inDoubt := w.queuedLooks >= queuedLooksMin*int(every) || w.lastMean > w.target()
+	hadEase := now.Sub(w.habit.seenAt) < periodSlices*sliceTime
+	if inDoubt && !hadEase && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
 		w.probeBegan, w.probeMoved, w.probed, w.spared = now, now, sample{}, 0
 	}
 	w.period, w.proved, w.queued = period, w.proved && w.queued, false
