@@ -65,6 +65,11 @@ func (m *member) Cancel(call *replica.Call) error {
 // OnFinished implements etcdapi.Batcher.
 func (m *member) OnFinished(f func(calls []*replica.Call, idle bool)) { m.finished = f }
 
+var _ etcdapi.Sharer = (*member)(nil)
+
+// CallersAreMixed implements etcdapi.Sharer.
+func (m *member) CallersAreMixed() bool { return m.mixed.Load() }
+
 // MoveLeader implements etcdapi.Backend.
 func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 	before := m.Cluster()

@@ -155,7 +155,9 @@ func readBesideUnreadStreams(t *testing.T, connections, streamsEach int) {
 
 // The proxy shares one core with three busy threads, and is offered ten times what it has just carried for 500 callers.
 func TestAProxyThatLacksProcessorTimeGoesOnConfirmingInAnOverload(t *testing.T) {
-	known.SlowBug(t, "N28", "it has collapsed")
+	if flag.Lookup("known").Value.String() != "true" {
+		t.Skip("it is slow, and keeps several cores busy: -known runs it")
+	}
 	const calm, overload, deadline, tick = 5 * time.Second, 25 * time.Second, 4 * time.Second, 10 * time.Millisecond
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--memory-bytes", "2GiB"}})
 	ctx, cancel := context.WithCancel(clustertest.Context(t))

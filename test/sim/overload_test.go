@@ -72,7 +72,7 @@ func TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken(t *testing.T) {
 // put makes a write for a caller, and returns where the time that it takes will be. That stays 0 unless it is carried out.
 func (w *world) put(p *process, group uint64, left time.Duration) (x *write, took *time.Duration) {
 	x, took = w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(int(group))}}, false), new(time.Duration)
-	x.proposal.Claim = fair.Claim{Caller: fair.Caller{Group: group}, Left: left}
+	x.proposal.Claim = fair.Claim{Caller: fair.Caller{Group: group}, Cost: 1 + int64(w.valueBytes/fair.BytesPerCost), Left: left}
 	p.submit(replica.NewWrite(x.proposal), 10*second, func(v store.Result, err error) {
 		if x.answered = err == nil; x.answered {
 			if p.checkVerdict(x, v); v.Wrote {
@@ -96,6 +96,9 @@ func (w *world) expectModestBeside(gap, left, limit time.Duration) (flood []*wri
 			x, _ := w.put(pick(w.dice, w.nodes...).process, 1, left)
 			flood = append(flood, x)
 		}
+	}
+	for _, n := range w.nodes {
+		w.expect(n.process.replica.CallersAreMixed(), "every node hears that the callers differ")
 	}
 	w.runFor(left + second)
 	for _, took := range modest {

@@ -25,23 +25,35 @@ type Gate struct {
 	limit   atomic.Int64
 	waiting atomic.Int64 // is queue's Len
 
-	mu       sync.Mutex
-	queue    fair.Queue[*Ticket]
-	window   window
-	overload overload
-	counted  Ticket // heads the ring of those that count against the window, oldest first
-	stats    GateStats
+	mu             sync.Mutex
+	queue          fair.Queue[*Ticket]
+	window         window
+	overload       overload
+	company        fair.Company
+	born           time.Time
+	mixedElsewhere bool
+	counted        Ticket // heads the ring of those that count against the window, oldest first
+	stats          GateStats
 }
 
 // GateOptions configures a Gate.
 type GateOptions struct {
-	// Slack is the delay that the writes behind the Gate may cause each other.
+	// Slack is the delay that the writes behind the Gate may cause each other, while its callers are mixed (see fair.Company).
 	Slack time.Duration
 	// Settled is given, on a goroutine of its own, tickets with owners that have waited, and have now passed or been dropped.
 	Settled func([]*Ticket)
-	// State says whether writes have stopped, as for want of a leader, so that a long queue says nothing of the load. It also says
-	// whether each commit waits for the bucket. The Gate is then open, since a put takes all that waits, and the backlog bounds that.
-	State func() (stopped, voterless bool)
+	// State is asked now and then.
+	State func() GateState
+}
+
+// GateState is what a Gate must know of the cluster.
+type GateState struct {
+	// Stopped says that writes have, as for want of a leader, so that a long queue says nothing of the load.
+	Stopped bool
+	// Voterless says that each commit waits for the bucket. The Gate is then open, since a put takes all that waits, and the backlog bounds that.
+	Voterless bool
+	// Mixed says that the leader's callers are, whatever this Gate's.
+	Mixed bool
 }
 
 // GateStats is the state of a Gate, and what it has done since it was made.
@@ -99,7 +111,7 @@ const (
 
 // NewGate returns a Gate, which must be tended.
 func NewGate(o GateOptions) *Gate {
-	g := &Gate{options: o, window: window{slack: o.Slack}}
+	g := &Gate{options: o, window: window{slack: o.Slack}, born: time.Now()}
 	g.counted.older, g.counted.newer = &g.counted, &g.counted
 	g.limit.Store(waitingMax)
 	return g
@@ -108,7 +120,7 @@ func NewGate(o GateOptions) *Gate {
 // CallerFor returns the line of a write. A group must be proved, as a user or a connection's address is. A member need not be.
 // Writes of very different costs have different lines, so that a client's own small ones do not wait behind its large ones.
 func CallerFor(group, member string, cost int64) fair.Caller {
-	return fair.Caller{Group: xxhash.Sum64String(group), Member: uint64(uint32(xxhash.Sum64String(member)))<<2 + uint64(min(bits.Len64(uint64(cost))/laneBits, 3))}
+	return fair.Caller{Group: xxhash.Sum64String(group), Member: uint64(uint32(xxhash.Sum64String(member)))<<fair.LaneBits + uint64(min(bits.Len64(uint64(cost))/laneBits, 1<<fair.LaneBits-1))}
 }
 
 // Useful returns how long a write may wait whose caller gives up after so long. All that the caller would hear after that is its own timeout.
@@ -145,7 +157,8 @@ func (g *Gate) TryEnter(t *Ticket, now time.Time) bool {
 // tryEnter may go ahead of the queue, since after each change that has only those who are passed over.
 func (g *Gate) tryEnter(t *Ticket, now time.Time) bool {
 	t.enteredAt, t.Cost = now, max(t.Cost, 1)
-	g.window.advance(now)
+	g.company.Note(t.Claim, now.Sub(g.born))
+	g.advance(now)
 	share := g.queue.Skip(t.Caller, g.window.limit())
 	if share == nil && g.window.spares() {
 		if share = g.queue.Skip(t.Caller, fair.Limit{Held: g.window.usualRoom()}); share != nil && !share.HoldsNothing() {
@@ -158,6 +171,11 @@ func (g *Gate) tryEnter(t *Ticket, now time.Time) bool {
 		g.pass(t, share, now)
 	}
 	return share != nil
+}
+
+func (g *Gate) advance(now time.Time) {
+	g.window.mixed = g.mixedElsewhere || g.company.IsMixed(now.Sub(g.born))
+	g.window.advance(now)
 }
 
 // Enter lets a write pass, or else queues it. Either way it must Leave.
@@ -307,12 +325,12 @@ func (g *Gate) Tend(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-func (g *Gate) look(stopped, voterless bool) {
+func (g *Gate) look(state GateState) {
 	now := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.window.open = voterless
-	g.window.advance(now)
+	g.window.open, g.mixedElsewhere = state.Voterless, state.Mixed
+	g.advance(now)
 	g.window.look(g.queue.Len() > 0)
 	g.releaseStuck(now)
 	var settled []*Ticket
@@ -324,7 +342,7 @@ func (g *Gate) look(stopped, voterless bool) {
 		}
 		return (*t).Dropped()
 	})
-	limit := g.overload.judge(g.queue.Len(), g.stats, stopped || g.window.isOpening())
+	limit := g.overload.judge(g.queue.Len(), g.stats, state.Stopped || g.window.isOpening())
 	if g.limit.Store(int64(limit)); g.queue.Len() > limit {
 		g.queue.Trim(limit, func(t **Ticket) bool {
 			if !(*t).Insists {

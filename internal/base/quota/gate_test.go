@@ -21,9 +21,9 @@ const (
 // A rig is a Gate before a cluster that serves first come, first served, and then takes a while to commit.
 type rig struct {
 	*Gate
-	capacity           int // cost a second
-	commit             time.Duration
-	stopped, voterless atomic.Bool
+	capacity                  int // cost a second
+	commit                    time.Duration
+	stopped, voterless, alone atomic.Bool
 
 	mu          sync.Mutex
 	line, done  []*job
@@ -59,7 +59,7 @@ var clients atomic.Int64
 func onRig(t *testing.T, capacity int, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{capacity: capacity, commit: tick}
-		r.Gate = NewGate(GateOptions{Slack: 8 * ms, State: func() (bool, bool) { return r.stopped.Load(), r.voterless.Load() }, Settled: func(all []*Ticket) {
+		r.Gate = NewGate(GateOptions{Slack: 8 * ms, State: func() GateState { return GateState{r.stopped.Load(), r.voterless.Load(), !r.alone.Load()} }, Settled: func(all []*Ticket) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for _, t := range all {
@@ -302,6 +302,20 @@ func TestHeavyCallersGetTheSameCost(t *testing.T) {
 			if got := c.served * int(c.cost); got < 4*20_000/3*85/100 {
 				t.Errorf("of 80,000, the caller with %d under way got %d", c.loop, got)
 			}
+		}
+	})
+}
+
+func TestACallerThatIsAloneHasAWideWindowUntilAnotherComes(t *testing.T) {
+	onRig(t, 40_000, func(r *rig) {
+		r.alone.Store(true)
+		heavy, modest := &client{loop: 3000}, &client{rate: 100}
+		if r.run(3*time.Second, heavy); r.Stats().Waiting > 0 {
+			t.Errorf("%d of its writes wait", r.Stats().Waiting)
+		}
+		r.run(200*ms, heavy, modest)
+		if r.run(time.Second, heavy, modest); modest.tookOver50 > 0 {
+			t.Errorf("the other's writes take up to %v", modest.slowest)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 // and a write that is let in finds little ahead of it. A stall does not shrink it, so what has piled up goes at full speed.
 type window struct {
 	slack time.Duration
+	mixed bool // see fair.Company
 	open  bool // nothing waits
 
 	underWay int64
@@ -58,7 +59,9 @@ const (
 	periodSlices = 10
 	// Until the rate has been proved, assumedRate may be under way for the target's time, up to assumedMax.
 	assumedRate, assumedMax = 16_000, 1024
-	targetMax               = time.Second
+	// loneSlack takes the place of the slack while nobody would gain by that. Larger batches then serve up to half as much again.
+	loneSlack = 100 * time.Millisecond
+	targetMax = time.Second
 
 	// A probe is called for once writes have waited for queuedLooksMin.
 	queuedLooksMin = 3
@@ -70,7 +73,15 @@ const (
 )
 
 // target returns what a write should take at most.
-func (w *window) target() time.Duration { return min(w.base.Duration*3/2+w.slack, targetMax) }
+func (w *window) target() time.Duration {
+	if w.mixed {
+		return w.easyTime()
+	}
+	return min(w.easyTime()-w.slack+loneSlack, targetMax)
+}
+
+// easyTime is the target while callers are mixed.
+func (w *window) easyTime() time.Duration { return min(w.base.Duration*3/2+w.slack, targetMax) }
 
 // size is half as much again as that takes, since one caller gets about two thirds.
 func (w *window) size() int64 {
@@ -166,7 +177,7 @@ func (w *window) endSlice(now time.Time) {
 	if took := time.Duration(w.slice+1-w.spanBegan) * sliceTime; took >= min(mean, targetMax) {
 		copy(w.rates[1:], w.rates[:])
 		w.rates[0] = w.span.cost * 1000 / took.Milliseconds()
-		if w.queuedLooks == 0 && mean <= w.target() {
+		if w.queuedLooks == 0 && mean <= w.easyTime() {
 			w.habit.noteEasySlice(w.rates[0], now)
 		}
 		if size := w.size(); w.queuedLooks > 0 && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {

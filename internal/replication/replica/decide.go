@@ -29,6 +29,8 @@ type Reply struct {
 	Busy bool
 	// Parked says that the write has arrived, and waits for a value. Another reply may follow.
 	Parked bool
+	// Mixed answers no request. It says that the leader's callers are: see fair.Company.
+	Mixed bool
 	// Committed is an index that covers all that the request saw and did.
 	Committed entry.Index
 	Verdict   store.Result

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/fair"
@@ -17,6 +18,8 @@ const (
 	waitingMax = 1 << 18
 	// While the backlog is full, a caller may take one part in spareShare of what is left of its spare room, and one write an eighth of that.
 	spareShare = 4
+	// A node that sends writes hears each mixedInterval whether to make room for other nodes' callers.
+	mixedInterval = 500 * time.Millisecond
 )
 
 // line is the writes that wait at the leader: for its time, or for room in the backlog. Callers share both by package fair's rule.
@@ -27,6 +30,10 @@ type line struct {
 	tendAt    protocol.MonoTime
 	sparing   bool // callers hold spare room of the backlog, or have been passed over for want of it
 	unfetched unfetched
+
+	company fair.Company
+	told    []string // the nodes that have heard since toldAt that it is mixed
+	toldAt  protocol.MonoTime
 }
 
 func (r *Replica) enqueue(a arrival) {
@@ -40,6 +47,21 @@ func (r *Replica) enqueue(a arrival) {
 	}
 	a.joins(&r.waiting)
 	r.unfetched.add(a.Request)
+	r.noteCompany(&a)
+}
+
+func (r *Replica) noteCompany(a *arrival) {
+	now := r.now.Instant
+	if a.Proposal.Claim.Cost == 0 { // it is no client's
+		return
+	}
+	if r.company.Note(a.Proposal.Claim, now); now-r.toldAt >= mixedInterval {
+		r.told, r.toldAt = r.told[:0], now
+	}
+	if r.company.IsMixed(now) && !slices.Contains(r.told, a.from.Name) {
+		r.told = append(r.told, a.from.Name)
+		r.reply(a.from, new(Request), Reply{Mixed: true})
+	}
 }
 
 // caller gives each a line for every node, or its writes at the leader would always be the newest.

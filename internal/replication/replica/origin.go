@@ -71,6 +71,7 @@ type forwarder struct {
 	byID           map[store.RequestID]*Call // but for the unlisted: see callWith
 
 	readsAt, urgentAt, writesAt protocol.MonoTime // when to try a busy leader again
+	mixedUntil                  protocol.MonoTime
 	sweepAt                     protocol.MonoTime
 }
 
@@ -106,6 +107,9 @@ func (r *Replica) TakeFinished() (calls []*Call) {
 	}
 	return calls
 }
+
+// CallersAreMixed reports whether the leader has lately said so.
+func (r *Replica) CallersAreMixed() bool { return r.now.Instant < r.mixedUntil }
 
 // Submit is the input for a new call.
 func (r *Replica) Submit(c *Call) {
@@ -433,6 +437,8 @@ func (r *Replica) callWith(id store.RequestID) *Call {
 func (r *Replica) receiveReply(reply *Reply) {
 	c := r.sent[reply.Serial]
 	switch {
+	case reply.Mixed:
+		r.mixedUntil = r.now.Instant + 4*mixedInterval
 	case c == nil:
 	case c.ended:
 		r.drop(c)

@@ -42,6 +42,12 @@ type Batcher interface {
 	OnFinished(func(calls []*replica.Call, idle bool))
 }
 
+// A Sharer is a Backend whose leader has other nodes' callers too.
+type Sharer interface {
+	// CallersAreMixed is fair.Company's IsMixed, of all those. It does not wait.
+	CallersAreMixed() bool
+}
+
 // A Mirror is a Backend that only follows the bucket, and so cannot Sync.
 type Mirror interface {
 	// Refresh returns once the history has what the bucket held when it was called, or the head is found lost.

@@ -20,11 +20,12 @@ import (
 // Every write of a client waits its turn at this node's quota.Gate, and then takes its claim to the leader.
 
 // gateSlack is what others' writes may add to a modest one's time.
-const gateSlack = 8 * time.Millisecond
+const gateSlack = 10 * time.Millisecond
 
 func (s *Server) newGate() *quota.Gate {
-	return quota.NewGate(quota.GateOptions{Slack: gateSlack, Settled: s.turnsSettled, State: func() (bool, bool) {
-		return s.writesHaveStopped(), s.backend.Cluster().Voterless
+	return quota.NewGate(quota.GateOptions{Slack: gateSlack, Settled: s.turnsSettled, State: func() quota.GateState {
+		sharer, tells := s.backend.(Sharer)
+		return quota.GateState{Stopped: s.writesHaveStopped(), Voterless: s.backend.Cluster().Voterless, Mixed: tells && sharer.CallersAreMixed()}
 	}})
 }
 

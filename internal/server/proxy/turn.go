@@ -26,7 +26,9 @@ import (
 const gateSlack = 30 * time.Millisecond
 
 func (p *Proxy) newGate() *quota.Gate {
-	return quota.NewGate(quota.GateOptions{Slack: gateSlack, State: func() (bool, bool) { return p.cluster.Waits(), p.cluster.Voterless() }})
+	return quota.NewGate(quota.GateOptions{Slack: gateSlack, State: func() quota.GateState {
+		return quota.GateState{Stopped: p.cluster.Waits(), Voterless: p.cluster.Voterless()}
+	}})
 }
 
 // lineOf divides an address's share among its tokens, which a proxy cannot check.
