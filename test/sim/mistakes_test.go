@@ -428,7 +428,7 @@ var mistakes = []mistake{
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a node without a state looks a write's keys up", story: "TestAWriteForTheLastProcessReaches", edits: []edit{
-		{"replication/replica/prefetch.go", " || state == nil", ""}}},
+		{"replication/replica/prefetch.go", "if r.newest() == nil {", "if false {"}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/upload/queue.go", "u.copies == 1 && i == 0", "u.copies < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{

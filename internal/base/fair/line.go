@@ -10,7 +10,7 @@ type Line[T any] struct {
 	// Items may be reordered, shortened or lengthened in place.
 	Items      []T
 	space      []T // the memory through which Items slides
-	newestNext bool
+	tookNewest bool
 }
 
 // Len returns how many wait.
@@ -28,7 +28,7 @@ func (l *Line[T]) Push(item T) {
 	l.Items = append(l.Items, item)
 }
 
-func (l *Line[T]) servesNewest(crowded bool) bool { return crowded && !l.newestNext }
+func (l *Line[T]) servesNewest(crowded bool) bool { return crowded && !l.tookNewest }
 
 // Peek returns what Pop would.
 func (l *Line[T]) Peek(crowded bool) *T {
@@ -42,7 +42,7 @@ func (l *Line[T]) Peek(crowded bool) *T {
 func (l *Line[T]) Pop(crowded bool) (item T) {
 	place := l.Peek(crowded)
 	item, *place = *place, item
-	if l.newestNext = l.servesNewest(crowded); l.newestNext {
+	if l.tookNewest = l.servesNewest(crowded); l.tookNewest {
 		l.Items = l.Items[:len(l.Items)-1]
 	} else {
 		l.Items = l.Items[1:]

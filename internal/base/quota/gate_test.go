@@ -232,6 +232,18 @@ func TestASteadyLoadIsNotHeldBackWhileCommitsAreSlowForAMoment(t *testing.T) {
 	})
 }
 
+func TestANodeThatBeginsToLagSoonServesItsCallersAtTheirRateAgain(t *testing.T) {
+	onRig(t, 40_000, func(r *rig) {
+		c := &client{loop: 100, cost: 128}
+		r.run(2*time.Second, c, &client{rate: 10})
+		r.commit = 2500 * ms
+		r.run(20*time.Second, c)
+		if r.run(10*time.Second, c); c.served < 4*c.loop*3/4 {
+			t.Errorf("%d writes were served", c.served)
+		}
+	})
+}
+
 func TestAFloodOnABusyClusterKeepsNoModestCallerWaiting(t *testing.T) {
 	onRig(t, 40_000, func(r *rig) {
 		modest, busy := &client{rate: 100}, &client{rate: 15_000}

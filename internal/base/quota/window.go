@@ -61,7 +61,7 @@ const (
 	assumedRate, assumedMax = 16_000, 1024
 	// loneSlack takes the place of the slack while nobody would gain by that. Larger batches then serve up to half as much again.
 	loneSlack = 100 * time.Millisecond
-	targetMax = time.Second
+	targetMax = 5 * time.Second
 
 	// A probe is called for once writes have waited for queuedLooksMin.
 	queuedLooksMin = 3
@@ -129,11 +129,15 @@ func (w *window) noteAnswer(t *Ticket, now time.Time) {
 		w.probeMoved = now
 	case t.lone:
 		if w.probed.add(t.Cost, took); w.probed.cost >= probeCost/2 {
-			w.base.endSample()
+			if w.base.endSample(); w.probed.mean()*9/8 >= w.lastMean { // so the others were not slow for a queue either
+				w.base.Duration = max(w.base.Duration, min(w.probed.mean(), w.lastMean))
+			}
 			w.proved, w.probeBegan = true, time.Time{}
 		}
 	}
 }
+
+func (w *window) meetsNoQueue() bool { return w.lastMean <= w.base.Duration*9/8 }
 
 // isOpening reports whether it is the window itself that has kept writes waiting.
 func (w *window) isOpening() bool { return w.least > 0 }
@@ -180,7 +184,7 @@ func (w *window) endSlice(now time.Time) {
 		if w.queuedLooks == 0 && mean <= w.easyTime() {
 			w.habit.noteEasySlice(w.rates[0], now)
 		}
-		if size := w.size(); w.queuedLooks > 0 && mean <= w.base.Duration*9/8 && w.span.cost >= size/4 {
+		if size := w.size(); w.queuedLooks > 0 && w.meetsNoQueue() && w.span.cost >= size/4 {
 			w.least = 2 * size
 		} else {
 			w.least = 0
@@ -203,7 +207,7 @@ func (w *window) beginPeriod(period int64, now time.Time) {
 	// One that is not held back takes part too if its writes are slow, or they would spoil the others' probes.
 	inDoubt := w.queuedLooks >= queuedLooksMin*int(every) || w.lastMean > w.target()
 	hadEase := now.Sub(w.habit.seenAt) < periodSlices*sliceTime
-	if inDoubt && !hadEase && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
+	if inDoubt && !hadEase && !w.meetsNoQueue() && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
 		w.probeBegan, w.probeMoved, w.probed, w.spared = now, now, sample{}, 0
 	}
 	w.period, w.proved, w.queued = period, w.proved && w.queued, false

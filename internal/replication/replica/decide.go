@@ -67,8 +67,8 @@ type arrival struct {
 	at    protocol.MonoTime
 	since protocol.MonoTime // when its sender took it in
 
-	wasScanned bool
-	ranges     store.Ranges // in the newest state
+	prefetched, wasScanned bool
+	ranges                 store.Ranges // in the newest state
 }
 
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.

@@ -29,7 +29,6 @@ type line struct {
 	busySince protocol.MonoTime // when it was last empty
 	tendAt    protocol.MonoTime
 	sparing   bool // callers hold spare room of the backlog, or have been passed over for want of it
-	unfetched unfetched
 
 	company fair.Company
 	told    []string // the nodes that have heard since toldAt that it is mixed
@@ -42,11 +41,9 @@ func (r *Replica) enqueue(a arrival) {
 		return
 	}
 	if r.waiting.Len() == 0 {
-		r.busySince, r.unfetched.ahead = r.now.Instant, 0
-		r.unfetched.keepLast(0)
+		r.busySince = r.now.Instant
 	}
 	a.joins(&r.waiting)
-	r.unfetched.add(a.Request)
 	r.noteCompany(&a)
 }
 
@@ -97,8 +94,10 @@ func (r *Replica) decideWaiting() {
 			r.unpark(p)
 			r.decide(p.arrival, r.withSuccessors(p))
 		default:
-			r.unfetched.prefetch(r.newest())
 			if a, share := r.waiting.Pop(fair.Unlimited, crowded); share != nil {
+				if !a.prefetched {
+					r.prefetchWaiting(a.Proposal, share)
+				}
 				r.decideInTime(a)
 			}
 		}
@@ -162,7 +161,6 @@ func (r *Replica) tendLine() {
 	}
 	r.waiting.Remove(sendBack)
 	r.unscanned.Remove(sendBack)
-	r.unfetched.keepLast(r.waiting.Len())
 	if backlogIsFull || now-r.busySince >= r.BucketTimeout/2 {
 		r.waiting.Sort(func(a, b *arrival) int { return cmp.Compare(a.since, b.since) })
 	}

@@ -12,45 +12,21 @@ import (
 // prefetchWrites is how many writes are looked up together.
 const prefetchWrites = 32
 
-// unfetchedMax bounds the writes that are remembered for that. What a long line has fetched would leave the cache again.
-const unfetchedMax = 1 << 13
-
-// unfetched is the writes in the leader's line whose keys have yet to be brought
-// into the cache. They are in the order of arrival, which is close to that of their turns.
-type unfetched struct {
-	requests fair.Line[*Request]
-	ahead    int // how many more have been fetched than decided
-}
-
-// keepLast forgets all but n, since writes also leave the line without being decided.
-func (u *unfetched) keepLast(n int) {
-	gone := max(u.requests.Len()-n, 0)
-	clear(u.requests.Items[:gone])
-	u.requests.Items = u.requests.Items[gone:]
-}
-
-func (u *unfetched) add(r *Request) {
-	if u.requests.Len() < unfetchedMax {
-		u.requests.Push(r)
-	}
-}
-
-// prefetch is called before each write is decided. A node that has just
-// started has no state, yet may get writes that were meant for its last process.
-func (u *unfetched) prefetch(state *store.State) {
-	if u.ahead--; u.ahead >= 0 || state == nil {
+// prefetchWaiting has the keys of a write that has just left its caller's line brought into the cache, with those of the writes that
+// are likely to follow. A node that has just started has no state, yet may get writes that were meant for its last process.
+func (r *Replica) prefetchWaiting(first *store.Proposal, share *fair.Share[arrival]) {
+	if r.newest() == nil {
 		return
 	}
-	batch := u.requests.Items[:min(u.requests.Len(), prefetchWrites)]
-	proposals := make([]*store.Proposal, 0, prefetchWrites)
-	for _, r := range batch {
-		proposals = append(proposals, r.Proposal)
-	}
-	prefetcher := state.Prefetcher()
+	proposals := append(make([]*store.Proposal, 0, prefetchWrites), first)
+	r.waiting.Foresee(share, prefetchWrites-1, func(a *arrival) {
+		if !a.prefetched {
+			a.prefetched, proposals = true, append(proposals, a.Proposal)
+		}
+	})
+	prefetcher := r.newest().Prefetcher()
 	prefetcher.Proposals(proposals)
 	prefetcher.Flush()
-	clear(batch)
-	u.requests.Items, u.ahead = u.requests.Items[len(batch):], len(batch)-1
 }
 
 // prefetchArriving does the same for e, which is about to be staged, and for the entries that came behind it.
