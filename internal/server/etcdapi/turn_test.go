@@ -35,7 +35,7 @@ func TestInAnOverloadANodeRefusesOnlyTheFloodsNewWrites(t *testing.T) {
 			return failure(f.kv().DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("a")}))
 		},
 	} {
-		eventually(t, name+" is refused", func() bool { return tooMany(write(t.Context())) })
+		eventually(t, name+" is refused", func() bool { return apitest.IsRefusedAtOnce(t, write) })
 	}
 
 	read := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a")}}}}}
@@ -72,7 +72,7 @@ func TestAUserIsServedThoughAnotherAtItsAddressFloods(t *testing.T) {
 }
 
 func TestAWriteThatWaitsUntilItsDeadlineIsRefusedAndNeverSubmitted(t *testing.T) {
-	const calls = 1000
+	const calls = quota.PatientWritesMax
 	node := apitest.NewNode(t)
 	var submitted atomic.Int32
 	held, release := context.WithCancel(t.Context())
@@ -86,7 +86,7 @@ func TestAWriteThatWaitsUntilItsDeadlineIsRefusedAndNeverSubmitted(t *testing.T)
 	for range calls {
 		go f.kv().Put(t.Context(), putOf("early"))
 	}
-	eventually(t, "writes wait", func() bool { return f.server.QueueStats().Waiting > calls/2 })
+	eventually(t, "writes wait", func() bool { return f.server.QueueStats().Waiting > calls/3 })
 	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	if err := failure(f.kv().Put(brief, putOf("late"))); !tooMany(err) {

@@ -54,7 +54,8 @@ func TestAProxyRefusesAFloodAndSparesTheModest(t *testing.T) {
 		return err
 	}
 	apitest.Flood(t, func(ctx context.Context) error { return put(ctx, kv, apitest.FloodKey) })
-	for began := time.Now(); !errors.Is(put(t.Context(), kv, strings.Repeat("large", 4<<10)), rpctypes.ErrGRPCRequestTooManyRequests); {
+	large := func(ctx context.Context) error { return put(ctx, kv, strings.Repeat("large", 4<<10)) }
+	for began := time.Now(); !apitest.IsRefusedAtOnce(t, large); {
 		if time.Since(began) > time.Minute {
 			t.Fatal("a put of several frames is never refused")
 		}

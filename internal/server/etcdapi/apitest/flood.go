@@ -60,3 +60,12 @@ func Flood(t *testing.T, call func(context.Context) error) {
 		}
 	}
 }
+
+// IsRefusedAtOnce makes a call, and gives it up if it has taken a place in the queue that had just come free.
+// It has no deadline, which would bring the same refusal.
+func IsRefusedAtOnce(t *testing.T, call func(context.Context) error) bool {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(time.Second, cancel).Stop()
+	return errors.Is(call(ctx), rpctypes.ErrGRPCRequestTooManyRequests)
+}
