@@ -17,8 +17,8 @@ const idleShare, idleBytesMin = 4, 256 << 20
 
 // replacedValues are the large values that some view may have, and the present state has not. History's lock guards them.
 type replacedValues struct {
-	values     []replacedValue // only grows, but for keepReplaced
-	newestBase int64           // of any view so far
+	runs       [][]replacedValue // one list would be copied as it grew, while the writes waited
+	newestBase int64             // of any view so far
 }
 
 type replacedValue struct {
@@ -27,12 +27,16 @@ type replacedValue struct {
 }
 
 func (r *replacedValues) add(records []entry.Record) {
+	var run []replacedValue
 	for _, record := range records {
 		for _, kv := range record.Previous {
 			if kv != nil && kv.ModRevision <= r.newestBase && kv.Value.Large() {
-				r.values = append(r.values, replacedValue{kv.ValueID(), record.Revision})
+				run = append(run, replacedValue{kv.ValueID(), record.Revision})
 			}
 		}
+	}
+	if len(run) > 0 {
+		r.runs = append(r.runs, run)
 	}
 }
 
@@ -54,8 +58,8 @@ func (h *History) keepReplaced(marking *values.Marking, short bool) {
 			idle = append(idle, t.base.Revision())
 		}
 	}
-	all := h.replaced.values
-	h.replaced.values = nil
+	runs := h.replaced.runs
+	h.replaced.runs = nil
 	h.mu.Unlock()
 	slices.Sort(read)
 	slices.Sort(idle)
@@ -64,8 +68,11 @@ func (h *History) keepReplaced(marking *values.Marking, short bool) {
 	if short {
 		room = 0
 	}
-	kept := all[:0]
-	for i, v := range all {
+	var kept []replacedValue
+	for i, v := range slices.Concat(runs...) {
+		if i%keysBetweenYields == 0 {
+			yield.Yield()
+		}
 		switch {
 		case v.isIn(read):
 		case room >= int64(v.id.Size) && v.isIn(idle):
@@ -74,11 +81,9 @@ func (h *History) keepReplaced(marking *values.Marking, short bool) {
 			continue
 		}
 		marking.Keep(v.id)
-		if kept = append(kept, v); i%keysBetweenYields == 0 {
-			yield.Yield()
-		}
+		kept = append(kept, v)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.replaced.values = append(kept, h.replaced.values...)
+	h.replaced.runs = append(h.replaced.runs, kept)
 }

@@ -182,7 +182,7 @@ func (h *History) expireViews(now time.Time) {
 		}
 	}
 	if !h.hasViews() {
-		h.replaced.values = nil
+		h.replaced.runs = nil
 	}
 }
 
