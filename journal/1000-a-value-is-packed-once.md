@@ -1,6 +1,6 @@
 # A value is packed once, unless it needs its neighbours
 
-Decision: the node that a client asks packs a large value with zstd, and all else carries those bytes. A value stays plain where packing it alone would cost bytes that matter. 2027-01-10.
+Decision: in a busy cluster, the node that a client asks packs a large value with zstd, and all else carries those bytes. A value stays plain where packing it alone would cost bytes that matter. 2027-01-10.
 It builds that part of [900](900-the-formats-of-this-round.md), and amends [981](981-zstd-on-a-busy-stream.md).
 
 ## The problem
@@ -41,13 +41,32 @@ The prototype had looked like a gain in bytes only because it was measured in a 
 
 1. **Values that have much in common.** One in 128 is compressed with s2, alone and behind 32 KiB of earlier samples. If that saves over an eleventh of the plain bytes, the node packs none.
    By the table's s2 rows it is 4% for the text, and 15 to 31% for the others. At first a flood was to override this. But a pod then costs 1,503 bytes on a stream that has given up zstd, against 2,882 packed, and s2 is cheap.
-2. **Between zones, everything while the cluster takes under 24 MiB of values a second.** Six percent of the fleet's traffic costs several times what its zstd does. Above that rate zstd would delay commits, and packed values take fewer bytes than s2's.
+2. **Everything while the cluster takes under 24 MiB of values a second.** Six percent of the fleet's traffic costs several times what its zstd does. Above that rate zstd would delay commits, and packed values take fewer bytes than s2's.
+   At first this held only for a node with a zone. The next section says why it holds for all.
 3. **Values under 1 KiB.**
 
 A value of 64 KiB has no use for a stream's window, and is always packed. The cache packs what comes plain with s2, as it did. That leaves a later block something to find.
 
 The price is that less was deleted than planned. Parcels, the log's s2 and the flood gauge all stay, since small and plain values need them.
 The gauge now counts what zstd saves, so packed values do not trip it. They go beside the zstd stream, and are still quoted.
+
+So a store that is filled slowly, or imported, holds its values in s2 as before. Only one that is written at a high rate gains the disk.
+
+## Packing once saves no processor time
+
+That was the wrong guess. zstd is done once, but undone about eight times: by the packer's check, for the value and the previous one on each node that has such a watcher, and for both by the leader's chunk.
+These are profiles of the fleet on three nodes without zones, at 3,000 writes a second. A cell is a part's time as a percentage of all the time that is in none of the parts.
+The machine was shared, and each row is the one run of three or two in which it was quietest.
+
+| | packing | events | chunks | caches | parcels and log | all | MB/s between nodes | to the bucket |
+|---|---|---|---|---|---|---|---|---|
+| v0.4.0 | | 0.5 | 1.4 | 3.7 | 3.9 | 9.4 | 17.6 | 6.4 |
+| packed with zstd | 5.6 | 5.1 | 2.4 | 1.2 | 1.4 | 15.7 | 13.8 | 4.9 |
+| packed with s2 | 1.4 | 1.5 | 1.6 | 1.3 | 1.4 | 7.2 | 18.6 | 7.1 |
+| **plain** | 0.5 | 0.6 | 3.7 | 3.1 | 3.2 | 11.1 | 17.7 | 4.1 |
+
+Three runs on a quiet machine agreed: 3.8 cores with zstd, against 3.6 for v0.4.0. s2 is the cheapest, but puts more bytes in the bucket than v0.4.0 did. So a light load stays plain.
+At the target, zstd halves the bytes between zones, to 4,333 a write from the 8,629 of a flooded stream's s2, and the nodes took 20.7 cores in place of 18. That was one run each, with other changes in it.
 
 ## zstd's table is cold
 
@@ -72,7 +91,7 @@ So the request is rewritten in its encoding, by goroutines that stay.
 |---|---|
 | Flag 8 is on every entry with a large value | If it meant that something was packed, the chain of checksums would depend on the codec. |
 | Every limit counts plain bytes | A megabyte of zeros is small only until a watcher wants it. |
-| The hub encodes events with gaps, and up to three helpers fill them | Unpacking before the match would unpack what nobody watches. Unpacking in the senders would put a replay on one goroutine for each stream. |
+| The hub encodes events with gaps | Unpacking before the match would unpack what nobody watches. At first the hub filled them with three helpers, and fell seconds behind at the target. Now an event's first sender does. |
 | A decision unpacks 1 MiB, or one value | [250](250-compressing-a-value-once.md) says why it cannot leave all to the loader. |
 | A compare-and-set that the node's state rules out goes without its value | In a collapse most requests are such. The flag also makes the leader's compare fail, so the empty value cannot be written even if that node were wrong. |
 | The cache's old records are still read | It took fewer lines than deleting them, and spares an upgrade the refill. |

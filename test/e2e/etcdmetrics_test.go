@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -65,7 +66,9 @@ func TestEtcdsMetricsFollowCallsBytesAndLeaders(t *testing.T) {
 	<-client.Watch(watching, "other", clientv3.WithCreatedNotify())
 	// A small put takes no goroutine, and a large one does.
 	for key, size := range map[string]int{"a": 9, "b": 99, "c": 999_889} {
-		_, err = client.Put(ctx, key, strings.Repeat("v", size))
+		value := make([]byte, size)
+		_, _ = rand.Read(value) // so that it does not shrink when it is packed
+		_, err = client.Put(ctx, key, string(value))
 		must(t, err)
 	}
 	if _, err = client.Put(ctx, "d", "v", clientv3.WithLease(7)); err == nil {

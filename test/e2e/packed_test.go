@@ -31,7 +31,7 @@ func TestTheRepeatOfALargeCompareAndSetGetsItsFirstOutcome(t *testing.T) {
 				must(t, err)
 				ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, signedIn.Token)
 			}
-			large := func(word string) string { return strings.Repeat(word, 2000) }
+			large := func(word string) string { return strings.Repeat(word, 25_000) } // which is packed at any load
 			must(t, errorOf(first.Put(ctx, "kept", large("kept"))))
 			old, err := first.Put(ctx, "a", large("old"))
 			must(t, err)
@@ -49,7 +49,7 @@ func TestTheRepeatOfALargeCompareAndSetGetsItsFirstOutcome(t *testing.T) {
 				must(t, err)
 				outcome := fmt.Sprint(r.Succeeded, " at ", r.Header.Revision-old.Header.Revision)
 				for _, kv := range append(r.Responses[len(r.Responses)-1].GetResponseRange().Kvs, r.Responses[0].GetResponsePut().PrevKv) {
-					if word := string(kv.GetValue()[:len(kv.GetValue())/2000]); kv != nil && string(kv.Value) == large(word) {
+					if word := string(kv.GetValue()[:len(kv.GetValue())/25_000]); kv != nil && string(kv.Value) == large(word) {
 						outcome += fmt.Sprintf(" %s=%s", kv.Key, word)
 					}
 				}

@@ -61,6 +61,7 @@ func UnS2(plain, block []byte) bool {
 // one of 7 KB take 150 µs in place of 45. So a value that fits one Snappy block is searched by Snappy, whose
 // table is small, and zstd only codes the result. That takes 60 µs there, for 2% more bytes.
 type encoder struct {
+	//lint:ignore SA1019 Nothing else in the library has a small table. Its frames are ordinary ones, so encode can take over at any time.
 	converter zstd.SnappyConverter
 	snappy    []byte
 	reader    bytes.Reader

@@ -14,3 +14,9 @@ func (s *Server) ViewFor(ctx context.Context, r *pb.TxnRequest, revision int64) 
 
 // SignatureChecks returns how many tokens' signatures s has checked.
 func (s *Server) SignatureChecks() int64 { return s.tokens.checks.Load() }
+
+// SeemBusy has s pack values as if its cluster were busy.
+func (s *Server) SeemBusy() {
+	s.packer.rate.mu.Lock() // for good, so that the rate is never measured
+	s.packer.rate.busy.Store(true)
+}

@@ -16,12 +16,11 @@ import (
 // shares no bytes with its neighbours, so some stay plain, to be compressed with those in each stream and block:
 //
 //   - all that have much in common with each other, which samples show;
-//   - between zones, where bytes cost far more than processors, all that the streams have time for.
+//   - all while the cluster is not busy. Packing would then add 6% to its processors' time, and as much to the bytes between zones.
 //
 // See journal/1000-a-value-is-packed-once.md.
 type packer struct {
 	history *history.History
-	billed  bool // the node has a zone
 
 	gauge   squeeze.Gauge
 	rate    rateGauge
@@ -62,7 +61,7 @@ func (g *rateGauge) isBusy(now time.Time, count int64) bool {
 }
 
 func (p *packer) streamsHaveTime() bool {
-	return p.billed && !p.rate.isBusy(time.Now(), p.history.WrittenBytes())
+	return !p.rate.isBusy(time.Now(), p.history.WrittenBytes())
 }
 
 // screen drops the values that c cannot write, and reports whether it is then worth a call of pack. It is quick.

@@ -15,7 +15,9 @@ import (
 // The smaller value takes the path without a goroutine, and the larger does not.
 func TestAValueIsPackedOnArrivalAndNoClientSeesThat(t *testing.T) {
 	n := apitest.NewNode(t)
-	kv, key := serveFaulty(t, apitest.Faulty{Node: n}, etcdapi.Options{}).kv(), []byte("k")
+	f := serveFaulty(t, apitest.Faulty{Node: n}, etcdapi.Options{})
+	f.server.SeemBusy()
+	kv, key := f.kv(), []byte("k")
 	for _, size := range []int{7000, 1 << 20} {
 		var value []byte
 		for len(value) < size {
@@ -45,9 +47,9 @@ func TestAValueIsPackedOnArrivalAndNoClientSeesThat(t *testing.T) {
 	}
 }
 
-func TestALightLoadBetweenZonesIsLeftToTheStreams(t *testing.T) {
+func TestALightLoadIsLeftToTheStreams(t *testing.T) {
 	n := apitest.NewNode(t)
-	kv := serveFaulty(t, apitest.Faulty{Node: n}, etcdapi.Options{Zone: "x"}).kv()
+	kv := serveFaulty(t, apitest.Faulty{Node: n}, etcdapi.Options{}).kv()
 	for size, want := range map[int]bool{7000: false, 100_000: true} {
 		wrote, err := kv.Put(t.Context(), &pb.PutRequest{Key: []byte("k"), Value: make([]byte, size)})
 		if err != nil {

@@ -161,7 +161,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,
 		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)
-	s.packer.history, s.packer.billed, s.packer.idle = h, o.Zone != "", make(chan *trip)
+	s.packer.history, s.packer.idle = h, make(chan *trip)
 	s.losers.Version = s.modRevision
 	s.options, s.running = o, s.Running()
 	s.gate = s.newGate()
