@@ -72,16 +72,22 @@ func upgrade(ctx context.Context, s *system.System, leader int) error {
 	}
 	old := s.Cluster.Nodes()[leader]
 	followers := s.Cluster.Others(old)
-	for i, n := range followers {
-		n.Binary = binary
-		if err := errors.Join(n.Stop(ctx), n.Start()); err != nil {
+	extra, err := s.Cluster.NewNode()
+	if err != nil {
+		return err
+	}
+	for i, n := range append([]*cluster.Node{extra}, followers...) {
+		if n.Binary = binary; n != extra {
+			err = n.Stop(ctx)
+		}
+		if err := errors.Join(err, n.Start()); err != nil {
 			return err
 		}
 		if err := cluster.Await(ctx, n.Name+" to stand by", func(ctx context.Context) error {
-			if _, err := n.Get(ctx, "/readyz"); err != nil && i < len(followers)-1 && strings.Contains(err.Error(), "stands by") {
+			if _, err := n.Get(ctx, "/readyz"); err != nil && i < len(followers) && strings.Contains(err.Error(), "stands by") {
 				return nil
 			}
-			_, err := n.Get(ctx, "/serving")
+			_, err := extra.Get(ctx, "/serving")
 			return err
 		}); err != nil {
 			return err

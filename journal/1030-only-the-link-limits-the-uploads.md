@@ -50,6 +50,16 @@ The outside test's miniature: 300 writes of 7 KB a second, with `--chunk-bytes 1
 | the profile `gcs` | 68 to 106 | 289 to 306 |
 | the profile `s3` | 140 to 299 | 295 to 304 |
 
+At the target's own 70 MB a second to the bucket, made of 500 random values of 70 KB a second, with chunks of the usual size, `--memory-bytes 16GiB` and `--backlog-bytes 512MiB`, one run each:
+
+| the store | before | after |
+|---|---|---|
+| puts of 2 s | 281 to 498, with 630 MB still on the disks after 30 s | 491 to 507, with 166 MB |
+| the profile `gcs` | 498, and then 189 to 333 as the machine grew busy | 407 to 604 |
+
+With 8 GiB and a backlog of 256 MiB, on a machine whose load average was 250, the new build made only 200 to 420 with puts of 2 s. Those chunks were of 32 MB, and six fit the memory for uploads.
+30,000 writes a second were not run.
+
 ## What is left
 
 - A winner that has just started, or has long been without a leader, walks the unnamed chunks, which in a drain can now be hundreds. It lists 64 folders at a time, so 300 of the fleet's take about 20 round trips. Chunks of over 16,000 small writes still take one each.
