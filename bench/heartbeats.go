@@ -16,6 +16,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
+// singlyLoadedKeysMax take ten seconds to load with a request each. More are loaded in batches.
+const singlyLoadedKeysMax = 1_000_000
+
 // watchersPerConnection keeps a connection's requests within HTTP/2's initial window.
 const watchersPerConnection = 400
 
@@ -84,7 +87,7 @@ func (h *heartbeats) run(ctx context.Context) error {
 			watches = append(watches, workload.Watch{Span: span})
 		}
 	}
-	h.load.Fleet = fleet
+	h.load.Fleet, h.load.FillInBatches = fleet, h.keys > singlyLoadedKeysMax
 	for _, name := range h.systems {
 		r := &heartbeatsRun{System: name}
 		h.report.Heartbeats = append(h.report.Heartbeats, r)

@@ -49,7 +49,7 @@ func TestRivalsMakeAFewAttemptsEachAndTheKeyIsWrittenAsOften(t *testing.T) {
 
 func TestNobodyWaitsWhileAttemptsAreQuickOrRivalsFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for rivals, roundTrip := range map[int]time.Duration{100: slowAttempt - 1, 1 + 3*losersFree: time.Second} {
+		for rivals, roundTrip := range map[int]time.Duration{100: slowAttempt - 1, 3 * losersFree: time.Second} {
 			if _, took := contest(t.Context(), rivals, roundTrip, false); took != roundTrip {
 				t.Errorf("%d rivals took %v", rivals, took)
 			}
