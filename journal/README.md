@@ -408,6 +408,7 @@ Each is true of the commits that it names.
 - [1030](1030-only-the-link-limits-the-uploads.md) Only the link limits the uploads
 - [1031](1031-catching-up-from-the-backlogs-files.md) Catching up from the backlog's files
 - [1032](1032-standing-by-for-an-upgrade.md) Standing by for an upgrade
+- [1033](1033-what-a-restart-waits-for.md) What a voter's restart waits for
 - [1050](1050-light-nodes.md) Light nodes
 - [1051](1051-peers-before-the-bucket.md) Peers before the bucket
 - [1052](1052-a-list-keeps-its-view.md) A list keeps its view

@@ -4,7 +4,8 @@ import "slices"
 
 // A node cannot hear a leader of an earlier release. So it stands by: it follows the bucket, and leaves that leader in
 // peace until it is the last of its release. It then petitions, as any nodes do that cannot reach their leader, and has
-// little left to load when it wins. This only decides when. See docs/operate/upgrade.md.
+// little left to load when it wins. That leader reads petitions only if it knew of two such nodes by then. This only decides when.
+// See docs/operate/upgrade.md.
 
 // standsBy reports whether a leader of an earlier release goes on without this node.
 func (m *Machine) standsBy() bool {
