@@ -51,10 +51,8 @@ type member struct {
 	// from is the first revision that this group owes it.
 	from     int64
 	interval *interval
-	slot     int32 // in interval.members
-	inRun    int32 // one more than its parcel's place in the group's run or among its dealer's, or 0
-	hand     uint8 // its stream's
-	left     bool  // it has been released, or parked by its dealer
+	slot     int32 // in interval.members, or -1 once released
+	inRun    int32 // one more than its parcel's place in the group's run, or 0
 }
 
 func (h *Hub) newGroup(next int64) *group {
@@ -74,7 +72,7 @@ func (g *group) add(w *watcher) {
 	defer g.matching.Unlock()
 	g.added++
 	in := g.ranges.add(w.Range)
-	m := &member{watcher: w, from: w.next, interval: in, slot: int32(len(in.members)), hand: w.stream.hand}
+	m := &member{watcher: w, from: w.next, interval: in, slot: int32(len(in.members))}
 	if in.members = append(in.members, m); len(in.members) > len(in.sole) {
 		clear(in.sole[:])
 	}
@@ -83,13 +81,6 @@ func (g *group) add(w *watcher) {
 
 // release gives up m, with its cursor at the first revision it is still owed.
 func (g *group) release(m *member) *watcher {
-	g.remove(m)
-	m.next = g.cursor(m)
-	return m.watcher
-}
-
-// remove is release for a member whose watcher may have another owner already.
-func (g *group) remove(m *member) {
 	g.matching.Lock()
 	defer g.matching.Unlock()
 	in := m.interval
@@ -101,7 +92,8 @@ func (g *group) remove(m *member) {
 		g.ranges.remove(in)
 	}
 	delete(g.members, m.watcher)
-	m.left = true
+	m.slot, m.next = -1, g.cursor(m)
+	return m.watcher
 }
 
 // releaseAll empties the group, for which no plan may be under way.
@@ -138,7 +130,6 @@ type matchList struct {
 type delivery struct {
 	to    *member
 	event Event
-	hand  uint8
 }
 
 // revisionDebts describes the next so many of a plan's debts, which are all those of one revision.
@@ -200,7 +191,7 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 			for _, m := range in.members {
 				wantsPrevious = wantsPrevious || m.PrevKV
 				if record.Revision >= m.from && !m.filters(c.kv) {
-					p.debts = append(p.debts, delivery{m, c.event(m.PrevKV, &p.loader), m.hand})
+					p.debts = append(p.debts, delivery{m, c.event(m.PrevKV, &p.loader)})
 				}
 			}
 		}
@@ -286,7 +277,7 @@ func (g *group) carryOut(p *matchList, offer offerFunc) (delivered int) {
 func (g *group) addToRun(revision int64, debts []delivery) {
 	for _, d := range debts {
 		m := d.to
-		if m.left {
+		if m.slot < 0 {
 			continue
 		}
 		if m.inRun == 0 {

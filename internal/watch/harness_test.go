@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -33,13 +32,8 @@ type rig struct {
 	shortcuts bool // its clients have them
 }
 
-var alwaysDeal = flag.Bool("dealers", false, "give even the smallest pass its dealers")
-
 // run runs a test twice: the second time, clients have shortcuts.
 func run(t *testing.T, sizes historytest.Options, o Options, test func(rig)) {
-	if *alwaysDeal {
-		o.dealtMembersMin = 1
-	}
 	for _, shortcuts := range []bool{false, true} {
 		t.Run(fmt.Sprint("shortcuts=", shortcuts), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -117,23 +117,14 @@ func (p *pass) beginStretch() {
 	}
 }
 
-// await is accounts.await, on the record of the stretch. The dealers may call it at once.
+// await is accounts.await, on the record of the stretch.
 func (p *pass) await(ctx context.Context, s *Stream) bool {
-	p.waitMu.Lock()
 	p.stretch.note(s)
-	if p.waits, p.waiting = p.waits+1, p.waiting+1; p.waiting == 1 {
-		p.waitingSince = time.Now()
-	}
-	p.waitMu.Unlock()
-
-	worthIt := p.accounts[s.hand].await(ctx, s, p.pace)
-
-	p.waitMu.Lock()
-	defer p.waitMu.Unlock()
-	if p.waiting--; p.waiting == 0 {
-		waited := time.Since(p.waitingSince)
-		p.waited, p.stretch.waited = p.waited+waited, p.stretch.waited+waited
-	}
+	p.waits++
+	began := time.Now()
+	worthIt := p.accounts.await(ctx, s, p.pace)
+	waited := time.Since(began)
+	p.waited, p.stretch.waited = p.waited+waited, p.stretch.waited+waited
 	return worthIt
 }
 

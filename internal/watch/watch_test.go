@@ -31,27 +31,25 @@ func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
 	}
-	asDrawn := func(*historytest.Options, *Options) {}
 	for seed := range *seeds {
-		try := func(name string, matchesMax int, vary func(*historytest.Options, *Options)) {
+		try := func(name string, matchesMax int, longValues bool) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 0))
 				sizes := historytest.Options{RecentBytes: 1 << (8 + random.IntN(15)), BlockBytes: 1 << (8 + random.IntN(6))}
 				o := Options{StreamBytes: 1 << (7 + random.IntN(10)), QueuedBytes: 1 << (12 + random.IntN(10)), ProgressInterval: 5 * time.Second}
 				o.MatchesMax = matchesMax
-				vary(&sizes, &o)
+				if longValues { // the clients share an account, of which those that stall must not hold all
+					sizes.LongValues, sizes.WholeChunks, o.QueuedBytes = true, seed%4 == 0, max(o.QueuedBytes, 1<<20)
+				}
 				run(t, sizes, o, func(r rig) { torment(r, random) })
 			})
 		}
-		try(fmt.Sprint(seed), 0, asDrawn)
+		try(fmt.Sprint(seed), 0, false)
 		if seed%2 == 1 {
-			try(fmt.Sprint(seed, "-small-plans"), 1<<(seed/2%10), asDrawn)
+			try(fmt.Sprint(seed, "-small-plans"), 1<<(seed/2%10), false)
 		} else {
-			try(fmt.Sprint(seed, "-long-values-and-dealers"), 0, func(sizes *historytest.Options, o *Options) {
-				sizes.LongValues, sizes.WholeChunks, o.dealtMembersMin = true, seed%4 == 0, 1
-				o.QueuedBytes = max(o.QueuedBytes, 1<<20) // the clients share an account, of which those that stall must not hold all
-			})
+			try(fmt.Sprint(seed, "-long-values"), 0, true)
 		}
 	}
 }

@@ -33,9 +33,9 @@ const (
 	batchKeysMax   = 2048
 
 	// Fetching a batch takes blockReadBytes for each block, compressed and decoded,
-	// up to all that one reader may hold. It unpacks few of a block's values, or none.
+	// up to all that one reader may hold.
 	blockReadBytes = 512 << 10
-	readerBytesMax = ownReadAheadBytes + decodeAheadMax*blockReadBytes*3/4
+	readerBytesMax = ownReadAheadBytes + decodeAheadBytesMax
 )
 
 // AtHand is At if that costs nothing, and otherwise returns nil.

@@ -22,11 +22,12 @@ const (
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 256
-	// Half of the cores, and at most decodersMax, decompress for all readers. The rest are for the writes, and for sending.
-	decodersMax = 12
+	// decodersMax bounds the cores that decompress for all readers: with more, a
+	// burst of blocks leaves none for the writes.
+	decodersMax = 4
 	// A reader holds so many blocks decompressed at most, and so many bytes and a block.
 	decodeAheadMax      = 32
-	decodeAheadBytesMax = 32 << 20
+	decodeAheadBytesMax = 12 << 20
 )
 
 // ownBytes scales down a buffer that every reader has, for a node with little memory.
