@@ -29,6 +29,11 @@ Whatever mends that may cost the main job 3% at most, together with the fair que
 
 Three nodes with users, under a scheduler and 300 machines, on a busy machine. One plain command named each culprit: `cairn top` in 3.4 s the first time and within 0.2 s afterwards, and `cairn du` in 0.06 s.
 
+## What a tester found
+
+Hostile keys, bad flags and `du` were all right. But a client could have its load shown under any address by claiming to be a proxy, and twenty long questions of one tenant kept root's waiting. Both are mended.
+Puts that are refused from their first bytes are not counted, and no column shows what a call costs. On separate machines, `cairn status --endpoints` showed every period as 0 s, which is mended too.
+
 ## Wrong guesses
 
 - The first check of who may see the page's tables looked at `tls.Config.ClientAuth`. That is never set on the outer configuration, so a cluster that needs certificates would have shown its keys. A test now covers it.

@@ -18,9 +18,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
 	"github.com/cairn-kv/cairn/internal/server/activity"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
+	"github.com/cairn-kv/cairn/internal/server/operator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -85,7 +88,9 @@ func TestOneCommandNamesTheCulpritOfEachIncident(t *testing.T) {
 		})
 	}
 	repeat(5*time.Millisecond, func() error { return errorOf(hot.Put(loading, "/tenants/hot/key", strings.Repeat(value, 2000))) })
-	repeat(200*time.Millisecond, func() error { return errorOf(lister.Get(loading, "/tenants/lister/junk/", clientv3.WithPrefix())) })
+	repeat(200*time.Millisecond, func() error {
+		return errorOf(lister.Get(metadata.AppendToOutgoingContext(loading, frontend.ClientKey, "10.9.9.9"), "/tenants/lister/junk/", clientv3.WithPrefix()))
+	})
 	repeat(300*time.Millisecond, func() error {
 		defer func() { <-heard }()
 		return errorOf(modest.Put(ctx, "/tenants/modest/key", value))
@@ -100,8 +105,14 @@ func TestOneCommandNamesTheCulpritOfEachIncident(t *testing.T) {
 		}
 		return nil
 	}))
+	for range 20 { // a tenant's long questions must keep no operator waiting
+		loads.Go(func() {
+			_, _ = operator.Top.Call(loading, modest.ActiveConnection(), activity.TopRequest{Seconds: activity.SecondsMax, Rows: 1})
+		})
+	}
+	requireMatches(t, cairn(t, "top", "--endpoints", nodes[1].ClientAddress, "--user", "root:secret"), `all, over 3 s`)
 	requireMatches(t, cairn(t, append(asRoot, "top")...),
-		`USER\n.* hot\n.* lister\n.* modest\n`, `ADDRESS\n.* 127.0.0.1\n`, `PREFIX\n.* /tenants/hot/\n.* /tenants/lister/junk/\n`, `KEY\n.* /tenants/hot/key\n`)
+		`USER\n.* hot\n.* lister\n.* modest\n`, `ADDRESS\n.* 127.0.0.1\n.* 10.9.9.9 via 127.0.0.1\n`, `PREFIX\n.* /tenants/hot/\n.* /tenants/lister/junk/\n`, `KEY\n.* /tenants/hot/key\n`)
 	requireMatches(t, cairn(t, append(asRoot, "top", "--by", "events")...), ` /tenants/modest/key$`)
 	requireMatches(t, cairn(t, append(asRoot, "du")...), `^ *2.9 MB +42 +all under ""`, `^ *2.9 MB +40 +/tenants/lister/junk/$`)
 	requireMatches(t, cairn(t, append(asRoot, "status")...), `^voters +n0 n1 n2 `, `^settings +--retention 2h0m0s,`)
@@ -120,7 +131,7 @@ func TestOneCommandNamesTheCulpritOfEachIncident(t *testing.T) {
 	}
 
 	must(t, cluster.Await(ctx, "the log to name the lister", func(context.Context) error {
-		if log := nodes[2].Log(); !strings.Contains(log, "lister at 127.0.0.1") || !strings.Contains(log, "under /tenants/lister/junk/") {
+		if log := nodes[2].Log(); !strings.Contains(log, "lister at 10.9.9.9 via 127.0.0.1") || !strings.Contains(log, "under /tenants/lister/junk/") {
 			return errors.New(log)
 		}
 		return nil

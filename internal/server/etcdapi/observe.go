@@ -83,7 +83,9 @@ func mainOperation(ops []operation) int {
 
 func (s *Server) callerOf(call *grpcserver.Call) activity.Caller {
 	c := s.CallerOf(call.Hurried())
-	return activity.Caller{User: c.User, Address: c.Address}
+	user := c.User
+	c.User = ""
+	return activity.Caller{User: user, Address: c.String()} // anyone may claim to be a proxy, so its own address shows too
 }
 
 // callEnded is grpcserver.Options.Ended.

@@ -21,12 +21,26 @@ import (
 // when something is wrong, so none of them needs a leader or the bucket.
 type operatorService struct {
 	*Server
-	// Each of these has a token while a call works. So a flood of them takes little from other calls.
-	ranking, counting chan struct{}
+	// A flood of questions takes little from other calls, and a tenant's keeps no operator waiting.
+	ofRoot, ofOthers questionTurns
+}
+
+// questionTurns have a token for each call that is under way.
+type questionTurns struct{ ranking, counting chan struct{} }
+
+func newQuestionTurns() questionTurns {
+	return questionTurns{make(chan struct{}, rankingsMax), make(chan struct{}, 1)}
+}
+
+func (o operatorService) turnsOf(ctx context.Context) questionTurns {
+	if _, refusal := o.checkAccess(ctx, o.history.Current(), rootOnly); refusal == auth.Allowed {
+		return o.ofRoot
+	}
+	return o.ofOthers
 }
 
 func newOperatorService(s *Server) operatorService {
-	return operatorService{s, make(chan struct{}, rankingsMax), make(chan struct{}, 1)}
+	return operatorService{s, newQuestionTurns(), newQuestionTurns()}
 }
 
 // rankingsMax calls of Top may be under way. They mostly wait, and each holds about a megabyte.
@@ -51,7 +65,7 @@ func inTurn(ctx context.Context, turns chan struct{}, f func()) error {
 }
 
 // gather sums the load of this node and of those that it knows.
-func (o operatorService) gather(ctx context.Context, seconds int) (sum *activity.Tally, missing []string, _ error) {
+func (o operatorService) gather(ctx context.Context, turns questionTurns, seconds int) (sum *activity.Tally, missing []string, _ error) {
 	nodes := map[string]activity.Source{"this node": func(_ context.Context, seconds int) (activity.Reading, error) { return o.meter.Read(seconds), nil }}
 	if c := o.backend.Cluster(); o.options.MeterOf != nil {
 		for _, m := range c.Members {
@@ -60,13 +74,13 @@ func (o operatorService) gather(ctx context.Context, seconds int) (sum *activity
 			}
 		}
 	}
-	err := inTurn(ctx, o.ranking, func() { sum, missing = activity.Gather(ctx, nodes, seconds) })
+	err := inTurn(ctx, turns.ranking, func() { sum, missing = activity.Gather(ctx, nodes, seconds) })
 	return sum, missing, err
 }
 
 // top goes by the rights that its caller has once the figures are in.
 func (o operatorService) top(ctx context.Context, r activity.TopRequest) (activity.Top, error) {
-	sum, missing, err := o.gather(ctx, r.Seconds)
+	sum, missing, err := o.gather(ctx, o.turnsOf(ctx), r.Seconds)
 	if err != nil {
 		return activity.Top{}, err
 	}
@@ -94,7 +108,7 @@ func (s *Server) OpenTop(ctx context.Context, overLoopback bool, r activity.TopR
 	if !isOpen() {
 		return activity.Top{}, activity.ErrNeedsCredentials
 	}
-	sum, missing, err := s.operator.gather(ctx, r.Seconds)
+	sum, missing, err := s.operator.gather(ctx, s.operator.ofOthers, r.Seconds)
 	if err != nil {
 		return activity.Top{}, err
 	} else if !isOpen() {
@@ -121,7 +135,7 @@ func (o operatorService) usage(ctx context.Context, r activity.UsageRequest) (u 
 	if _, _, err := o.authorize(ctx, may); err != nil { // before it takes a turn
 		return u, err
 	}
-	late := inTurn(ctx, o.counting, func() {
+	late := inTurn(ctx, o.turnsOf(ctx).counting, func() {
 		var state *store.State
 		if state, _, err = o.authorize(ctx, may); err == nil {
 			u, err = activity.MeasureUsage(ctx, state, r)
