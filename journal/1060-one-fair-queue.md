@@ -27,13 +27,20 @@ Beside a flood, a client without a user had 3% to 34% of its writes refused. Bes
 
 - `fair.Queue` has the lines, and what each caller holds. A caller may hold three times what is free, so there is always room for one that holds less. The gate holds cost under way, and the leader bytes of the backlog's spare room.
 - The window is half as much again as the best rate of the last two seconds times a target, which is one and a half bases and 8 ms. Nodes probe for the base at the same second of the wall clock. Apart, each would take the others' queue for the base.
+- The 8 ms became 10, and holds only while callers differ. The leader tells the nodes whether they do. One caller alone, or a crowd of equals, has 100 ms.
+- Half as much again as the rate that was lately served with ease always passes, up to 400 ms of it. So a slow link, a slow sync or a failover is not made worse.
+- Package `client` has the same gate beyond 512 writes, and refuses most of a flood itself once the nodes have refused 5,000.
 - An overload is still told from a burst by a queue that goes on growing. But the queue is now ours, so it can be cut afterwards, and the trials of 670 are gone.
 - A compare of a large range is scanned beside the log. Only the keys that have changed since are compared again.
 
 ## Wrong guesses
 
-All but the last two were found with the gate before a model of a cluster, in `gate_test.go`.
+Most were found with the gate before a model of a cluster, in `gate_test.go`. That model has no batches and no jitter, and so missed the three worst.
 
+- **That a short queue costs no throughput.** Work for each write falls as batches grow. With 3,000 callers and a window of 8 ms, three cores served 22,000 to 27,000 a second against 32,000 to 41,000, and nine cores 27,000 to 36,000 against 54,000 to 61,000. Hence the two slacks.
+- **That a full window means too much load.** On nine machines with jittery links, writes well within the capacity waited 300 ms at the gate for a commit of 60 ms. Hence the habit.
+- **That three slow slices show a slower way.** They also show one's own queue. On one of those machines the window grew to a second of work, and callers with 2 s to wait kept it there for a minute. The base now rises only by writes that had nothing before them.
+- That prefetching keys in the order of arrival was close enough. Crowded lines are served from both ends, so most writes were decided unfetched, and the leader's step cost 27% more.
 - That a floor under the rate was harmless. On a cluster of 1,000 writes a second the floor made a queue, the queue was taken for the base, and the window grew to 10 s of work.
 - That a period in which the queue had once been empty shows the base. The first second of a flood is such a period.
 - That growth by half in each round trip is quick enough. With commits of 500 ms an honest load was found to be an overload first. The window now doubles while the writes that pass meet no queue.

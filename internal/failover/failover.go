@@ -55,6 +55,7 @@ type Retrier struct {
 	// then be in doubt after their first copy, when it is too late to tell a caller to sign in again.
 	strays atomic.Bool
 
+	gate    clientGate
 	refused refusedWrites
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -173,6 +174,46 @@ func TestANodeThatIsBehindHasAMomentToCatchUpBeforeItIsLeft(t *testing.T) {
 		}
 		if took := time.Since(began); took < 50*time.Millisecond || took > 500*time.Millisecond {
 			t.Errorf("the node was left after %v", took)
+		}
+	})
+}
+
+func TestWritesThatAClientCannotSendInTimeAreRefusedAndNotLeftInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, seconds = 5000, 6
+		var (
+			mu             sync.Mutex
+			free           time.Time // when gRPC will have sent all that it has been given
+			served, others atomic.Int32
+		)
+		write := (&Retrier{Patience: time.Hour, RetryOverload: true, Unknown: func(_ string, cause error) error { return cause }}).exactlyOnce(
+			func(ctx context.Context, method string, _, _ any) error {
+				if method != pb.KV_Put_FullMethodName {
+					return nil
+				}
+				mu.Lock()
+				free = time.Now().Add(max(time.Until(free), 0) + time.Second/capacity)
+				sentIn := time.Until(free)
+				mu.Unlock()
+				return status.FromContextError(wait.Sleep(ctx, sentIn)).Err()
+			})
+		var callers sync.WaitGroup
+		for range 100 * seconds {
+			for range 3 * capacity / 100 {
+				callers.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+					defer cancel()
+					if err := write(ctx, pb.KV_Put_FullMethodName, new(pb.PutRequest), new(pb.PutResponse)); err == nil {
+						served.Add(1)
+					} else if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+						others.Add(1)
+					}
+				})
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if callers.Wait(); others.Load() > 0 || served.Load() < seconds*capacity*9/10 {
+			t.Errorf("%d writes were served, and %d were neither that nor refused", served.Load(), others.Load())
 		}
 	})
 }

@@ -178,6 +178,7 @@ type write struct {
 	loop    retryLoop
 	ask     Invoker
 	timeout time.Duration // for the next copy
+	bytes   int           // of its request
 
 	id      string
 	sender  sender // of an id that is not given
@@ -189,7 +190,8 @@ type write struct {
 func (r *Retrier) newWrite(method string, request any) write {
 	w := write{loop: retryLoop{retrier: r, method: method}, timeout: r.copyTimeout()}
 	if message, ok := request.(proto.Message); ok {
-		w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
+		w.bytes = proto.Size(message)
+		w.timeout += time.Duration(w.bytes) * time.Second / slowLinkBytesPerSecond
 	}
 	return w
 }
@@ -243,6 +245,17 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	if !w.inDoubt && !r.refused.maySend() {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	var leaveGate func(answered bool)  // after the first copy
+	if r.RetryOverload && !w.inDoubt { // a proxy has a gate of its own
+		if leaveGate = r.gate.enter(ctx, w.bytes); leaveGate == nil {
+			return cmp.Or(status.FromContextError(ctx.Err()).Err(), rpctypes.ErrGRPCRequestTooManyRequests)
+		}
+		defer func() {
+			if leaveGate != nil {
+				leaveGate(false)
+			}
+		}()
+	}
 	for hasTurn := false; ; {
 		if a := aheadOf(ctx); a != nil {
 			w.id = a.id
@@ -259,7 +272,10 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		began := w.loop.lastBegan
 		limited, cancel := context.WithDeadline(sending, began.Add(w.timeout))
 		err = send(limited)
-		cancel()
+		if cancel(); leaveGate != nil {
+			leaveGate(err == nil)
+			leaveGate = nil
+		}
 		if status.Code(err) == codes.DeadlineExceeded || time.Since(began) >= w.timeout { // the node may be first to say so
 			w.timeout *= 2
 			w.loop.noteStrain()
