@@ -39,13 +39,27 @@ What we got wrong on the way, each time found in the emulator's log of requests:
 
 1. Only a winner's hedged record taught it. A winner whose last put had failed sends one copy, and learnt nothing. Now any throttled put does.
 2. Any put that failed its condition untaught it. Now only the record of a win does.
-3. On a busy machine the dead leader's port took over 25 ms to refuse a connection. The voters then made their trial, which is a put of the record, and lost the second all the same. They now wait 200 ms on such a store.
+3. On a busy machine the dead leader's port took over 25 ms to refuse a connection. The voters then made their trial, which is a put of the record, and lost the second all the same. We had them wait 200 ms, and the test then failed in CI, where the refusal took up to 750. A silent leader needs the trial in any case.
+   So on such a store one voter now makes the trial for all, and stands last. The evidence is as good, since that voter takes over if the others cannot.
 4. A young process's routine put of its record did the same. There it now waits a minute.
 
 With a kill 0.7 s after a put of the head, nine takeovers of real processes took 0.55 to 0.71 s in seven cases, and 1.2 and 1.5 s in the others, on a machine with a load of 200. Before, the middle one of three took 1.2 s.
 In the simulation, 0.8 s after a put, it is 342 ms in the median of 40, and 405 at worst.
 
-**A silent leader still costs over a second there,** since its trial is needed. A trial under another name would mend that, but a deposed leader could then put something other than its record.
+That was before the trial moved to another voter. A trial under another name would have done too, but a deposed leader could then put something other than its record.
+
+## Real processes
+
+`bench failover --scale 0.02 --tasks 4 --rate 300 --calm 0 --rounds 10 --lasting 1s`, on three cores of a machine with a load of 240 to 360. That is a tenth of the fleet's writes, and **no measure of its peak.**
+Old and new ran side by side, once. These are the median and the worst gap between writes after a kill, in ms. No takeover was needless.
+
+| | before | after | goal |
+|---|---|---|---|
+| the profile `gcs` | 1,648; 2,740 | 735; 2,161 | |
+| every request 175 ms | 546; 677 | 454; 755 | 450 |
+| puts of 2 s | | 2,502; 3,108 | 2,500 |
+
+Nothing that we changed should bear on the last two rows. Their medians depend on how many of the ten kills met a put.
 
 ## Not mended
 

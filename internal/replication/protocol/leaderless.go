@@ -154,7 +154,7 @@ func (m *Machine) sendStatus(p *peer) {
 	m.env.Send(p.name, &LeaderStatus{
 		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(), HearsYou: m.now < p.stanceUntil,
 		Resigned: m.head.Spans(m.epoch) && m.holder() == m.Self, Successor: m.successor,
-		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(), Sealed: m.sealed,
+		Stands: m.eligible(), Tried: m.passedTrial(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(), Sealed: m.sealed,
 	})
 }
 
@@ -269,8 +269,10 @@ func (m *Machine) standBack() {
 func (m *Machine) candidateRank(name string, leaving bool) int {
 	switch {
 	case leaving:
-		return 2
+		return 3
 	case !m.head.Voters.Names(name):
+		return 2
+	case name == m.trier():
 		return 1
 	}
 	return 0

@@ -127,6 +127,8 @@ type LeaderStatus struct {
 	Stands  bool
 	Leaving bool
 	Last    entry.Position
+	// Tried says that the sender has just passed its trial of the bucket.
+	Tried bool
 	// Line is the id of the award under which the sender would seal for an heir, or 0.
 	Line   uint64
 	Sealed entry.Epoch // the sender refuses this epoch and all below it

@@ -195,16 +195,7 @@ func (m *Machine) bidding() bool {
 	case v == nil || m.recorded == 0 || m.noticeUnsent():
 		return false
 	}
-	return m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since+m.refusalWait(), m.landedAt+m.Heartbeat/10)
-}
-
-// refusalWait is how long after the loss of the leader a trial waits. If its address refuses a connection meanwhile, none
-// is needed. Where names rest, a trial holds up the record of the win for a second, so a busy machine is given longer.
-func (m *Machine) refusalWait() time.Duration {
-	if m.namesRest {
-		return 4 * m.Heartbeat
-	}
-	return m.Heartbeat / 2
+	return m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since+m.Heartbeat/2, m.landedAt+m.Heartbeat/10)
 }
 
 // winnerLists reports whether another node has just won, and has yet to serve. It is listing

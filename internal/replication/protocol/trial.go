@@ -33,12 +33,41 @@ func (m *Machine) noteLateness() {
 // put that was sent since the leader became late has just landed.
 func (m *Machine) maySeal() bool {
 	return m.regime() == bucketMode || (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe() ||
-		m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout
+		m.passedTrial() || m.trierPassed()
+}
+
+func (m *Machine) passedTrial() bool {
+	return m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout
+}
+
+// trier returns the voter that makes the trial for all, or "" if each makes its own. Where names rest, a trial would hold up
+// the record of its maker's win for a second. So the trier stands last, and takes over only if the others do not.
+func (m *Machine) trier() (name string) {
+	if !m.namesRest || !hasSpareVoter(&m.head.Head) {
+		return ""
+	}
+	for _, v := range m.head.Voters {
+		if v != m.head.Holder {
+			name = v.Name
+		}
+	}
+	return name
+}
+
+func (m *Machine) trierPassed() bool {
+	p := m.find(m.trier())
+	return m.hasStatus(p, true) && p.stance.Stands && p.stance.Tried
+}
+
+// leavesTrialToAnother is false after a second, since the trier may be cut off from the bucket.
+func (m *Machine) leavesTrialToAnother() bool {
+	p := m.find(m.trier())
+	return p != nil && !p.refused && m.now < m.lateSince+2*m.commonSilence
 }
 
 // wantsTrial reports whether a takeover waits for a trial, or soon may.
 func (m *Machine) wantsTrial() bool {
-	if m.lateSince == 0 || m.leader != nil || m.halt != nil || m.put != nil || !m.eligible() || m.maySeal() {
+	if m.lateSince == 0 || m.leader != nil || m.halt != nil || m.put != nil || !m.eligible() || m.maySeal() || m.leavesTrialToAnother() {
 		return false
 	}
 	if v := m.vacancy; v != nil && v.agreedAt != 0 {
