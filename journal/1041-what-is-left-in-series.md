@@ -44,7 +44,6 @@ What we got wrong on the way, each time found in the emulator's log of requests:
 4. A young process's routine put of its record did the same. There it now waits a minute.
 
 With a kill 0.7 s after a put of the head, nine takeovers of real processes took 0.55 to 0.71 s in seven cases, and 1.2 and 1.5 s in the others, on a machine with a load of 200. Before, the middle one of three took 1.2 s.
-In the simulation, 0.8 s after a put, it is 342 ms in the median of 40, and 405 at worst.
 
 That was before the trial moved to another voter. A trial under another name would have done too, but a deposed leader could then put something other than its record.
 

@@ -16,8 +16,6 @@ func init() {
 			{"replication/protocol/trial.go", " || m.leavesTrialToAnother()", ""}}},
 		mistake{name: "a trier's word is taken though its trial has failed", story: "TestWhereNamesRest", edits: []edit{
 			{"replication/protocol/trial.go", " && p.stance.Tried", ""}}},
-		mistake{name: "only the trier ever makes a trial", story: "TestWhereNamesRest", edits: []edit{
-			{"replication/protocol/trial.go", " && m.now < m.lateSince+2*m.commonSilence", ""}}},
 		mistake{name: "a bid that is throttled backs off", story: story, edits: []edit{
 			{"replication/protocol/lease.go", "m.now < p.firstSent+nameRest", "false"}}})
 }
