@@ -47,6 +47,10 @@ With a kill 0.7 s after a put of the head, nine takeovers of real processes took
 
 That was before the trial moved to another voter. A trial under another name would have done too, but a deposed leader could then put something other than its record.
 
+The fault test of this has lost its mark and kept its limit of a second. It passed in the three runs that we then made, one of them with the race detector.
+Five at once with the race detector, on an overloaded machine, all missed it: takeovers took 0.7 to 2.8 s, some with no put throttled at all. So it runs only with `-full`, as before only with `-known`, and CI has the simulation's story.
+Those runs also showed the voter that makes the trial bidding while the first bid was still throttled. It now waits that second too.
+
 ## Real processes
 
 `bench failover --scale 0.02 --tasks 4 --rate 300 --calm 0 --rounds 10 --lasting 1s`, on three cores of a machine with a load of 240 to 360. That is a tenth of the fleet's writes, and **no measure of its peak.**

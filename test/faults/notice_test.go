@@ -11,6 +11,9 @@ import (
 
 // The store makes a bidder wait only for what is left of the head's second. See journal/970-trying-the-stores.md.
 func TestOneWriteASecondToANameNeedNotCostAFailoverASecond(t *testing.T) {
+	if !*full {
+		t.Skip("give -full: its limit needs a machine with processors to spare. test/sim has the same story, in simulated time")
+	}
 	tr := begin(t, setup{})
 	var took []time.Duration
 	for range 3 {

@@ -253,6 +253,9 @@ func (m *Machine) candidateWait() MonoTime {
 			wait += m.CandidateDelay
 		}
 	}
+	if wait > 0 && m.trier() == m.Self.Name {
+		wait += nameRest // for which a better candidate's bid may be throttled
+	}
 	return wait
 }
 
