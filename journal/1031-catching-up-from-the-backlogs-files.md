@@ -32,3 +32,6 @@ Copying alone did not end outage-2. By the time that the follower had the last f
 The review hoped for 1,000 lines fewer. About 200 went, and the copying took more than that. The saved logs, the remains and the set-aside folders answer other questions than how to catch up, and stay.
 
 A file that is damaged on every node still stops a follower that needs it: [tally-3](bugs/bug-tally-3-a-bad-backlog-file-stalled-watches.md). It could be lent a state, but would then have a hole, and could not count for a quorum. Those entries are lost to the bucket too, so the cluster needs an operator in any case.
+
+A node that copies files during a restore from the bucket gives up the entries that it had deferred. If the drain overtakes it, it restores a second time. That is the slow restore of tiny chunks, which is a known issue,
+made longer: seed 41441 of `TestOutageSeeds` showed it, once in 750. The time that a catching up takes was not measured on real processes.

@@ -41,6 +41,7 @@ All on a shared machine, with every answer checked. In the first two its load av
 | the same, twice more | 2.54 and 2.99 s | 8.6 and 16 s |
 | the same with a fourth node, twice | 3.07 and **3.58 s** | 18 and 15 s |
 | 60,000 keys and 1,000 a second, with a fourth node, at a load average of 250 | 2.21 s | 7.3 s |
+| 120,000 keys and 3,000 a second, with a fourth node, at a load average of 100 to 180 | 2.33, 2.41 and 2.44 s | 5.0, 3.6 and 4.0 s |
 
     go run ./bench failover --calm 0 --rounds 1 --faults upgrade --cairn-binary OLD --scale 0.2 --audience 0.02 --rate 3000 --value-bytes-max 3000
 
