@@ -30,7 +30,7 @@ and its dictionary ends at 64 KB. Longer copies were expected to cost bytes, and
 A profile of a leader at ten times the fleet then had the search at 6% of its CPU. Taking off the shared ends first, and probing every third byte, took the fleet's from 8.7 µs to 1.8, for 3% more bytes of difference.
 A pod with eight scattered edits went from 5.1 µs to 4.5, and from 87 bytes to 112.
 
-**What is left is the unpacking.** In that profile chunks were 31% of the leader's 4.2 cores, where they used to be about 0.75 cores: 13% to unpack the two versions, 7% for zstd over the blocks, 6% the search and 3% the cache.
+**What is left is the unpacking.** In that profile chunks were 31% of the leader's 4.2 cores, against about 0.75 cores before, by scaling an earlier profile: 13% to unpack the two versions, 7% for zstd over the blocks, 6% the search and 3% the cache.
 Only storing previous values whole would avoid it, at twice the bytes. A previous value that is in the same block costs nothing, which spares a hot key all of this.
 
 ## What differs from the plan in [900](900-the-formats-of-this-round.md)

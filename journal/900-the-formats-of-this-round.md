@@ -53,6 +53,8 @@ sends the value to a client, or compares it, unpacks it.
 
 ## A chunk keeps the order apart from the values
 
+[1010](1010-the-order-apart-from-the-values.md) says what was built, and where it differs.
+
     summaries  in the log's order, each with the versions that it replaced
     values     blocks of stored values, in the order of their keys, not compressed again
     footer     as today, and the first key of each block of values

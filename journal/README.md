@@ -413,6 +413,7 @@ Each is true of the commits that it names.
 - [1051](1051-peers-before-the-bucket.md) Peers before the bucket
 - [1052](1052-a-list-keeps-its-view.md) A list keeps its view
 - [1010](1010-the-order-apart-from-the-values.md) A chunk keeps the order apart from the values
+- [1011](1011-dealing-side-by-side.md) Dealing a storm side by side gained nothing
 - [1020](1020-layers-and-outlines.md) A snapshot costs what has changed
 - [1060](1060-one-fair-queue.md) One fair queue
 
