@@ -85,6 +85,30 @@ So the request is rewritten in its encoding, by goroutines that stay.
 
 **Over a quarter of what is left is a check.** The packer unpacks its frame and compares. Followers used to hash the plain bytes before they acknowledged, and now nobody else sees them before a write is confirmed.
 
+## What it came to
+
+The builds took turns on a shared machine with a load of 100 to 250, so only the bytes can be trusted. The last column has the other changes since v0.4.0 in it too.
+
+    go run ./bench fleet --list-after 0 --compact-every 0 --warm-up 1s --audience 0.02 --tasks 2 --zones x,y,z --no-disk-check --stock-client=false \
+        --cairn-flag=--snapshot-bytes=20000000000 --rate 12000 --duration 5s
+
+| bytes for each write | v0.4.0 | with 981's gauge | now |
+|---|---|---|---|
+| at 1,000 a second, between zones | 3,118, 3,149 | | 3,183 |
+| at 12,000, between zones | 4,095, 4,408, 4,419 | 4,884, 4,908, 4,941 | **3,158, 3,322, 3,432** |
+| at 12,000, chunks, in the runs that kept up | 2,398 | 2,443, 2,452 | **1,652** |
+| the benchmark's pods at 1,000, between zones | 1,543 | | 1,598 |
+
+**Values of 1 MB are no quicker.** Sixteen callers put them on three nodes, with one watcher that wants previous values. Each takes about 33 ms of processor time either way, most of it in copies if it is random.
+
+| | v0.4.0 | now | now, with nothing packed |
+|---|---|---|---|
+| random, a second | 141, 159, 188 | 124, 199, 203 | |
+| text, a second | 137, 183, 188, 211, 238 | 132, 169, 194, 194, 197 | 115, 124 |
+| text, p99 in ms | 159 to 211 | **290 to 470** | 464, 513 |
+
+The longer tail is there without packing too. Its cause was not found.
+
 ## Smaller decisions
 
 | | |
