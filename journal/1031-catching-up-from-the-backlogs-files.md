@@ -27,6 +27,8 @@ and then nothing in it beyond them can commit. A node that has bid takes in no f
 
 Copying alone did not end outage-2. By the time that the follower had the last file, the leader had spilled more and dropped it from memory. So while a live follower is behind the spill, the leader keeps up to `--backlog-bytes` of entries, which the spill has just made room for.
 
+An answer first held one window of the peers' stream. With a window smaller than a file, 4 of 1,500 fresh seeds never caught up. It now holds half a backlog, up to 16 MiB.
+
 ## What it did not gain
 
 The review hoped for 1,000 lines fewer. About 200 went, and the copying took more than that. The saved logs, the remains and the set-aside folders answer other questions than how to catch up, and stay.

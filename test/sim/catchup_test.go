@@ -27,6 +27,13 @@ func TestAFollowerCatchesUpInAnOutageThoughARoundTripsWritesFillOver32Chunks(t *
 	tellOfCatchingUpFromTheSpill(t, p, 1500*ms)
 }
 
+// Four seeds of TestOutageSeeds found this. Each file is several windows long.
+func TestAFollowerCatchesUpInAnOutageThoughTheWindowIsSmallerThanAFile(t *testing.T) {
+	p := spillPlan(3)
+	p.config.WindowBytes, p.linkLatency, p.diskLatency = 2<<10, 10*ms, 30*ms
+	tellOfCatchingUpFromTheSpill(t, p, 0)
+}
+
 func catchUpPlan(chunkBytes int64) plan {
 	p := spillPlan(3)
 	p.config.ChunkBytes, p.linkLatency, p.memoryBytes = chunkBytes, 40*ms, 0
@@ -55,6 +62,8 @@ func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a question is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
 			{"storage/archive/spillcopy.go", "n < len(rest) && ", "false && "}}},
+		mistake{name: "an answer has only a window of the spill", story: "TestAFollowerCatchesUpInAnOutageThoughTheWindowIsSmaller", edits: []edit{
+			{"replication/protocol/config.go", "max(c.WindowBytes, c.BacklogBytes/2)", "c.WindowBytes"}}},
 		mistake{name: "a leader keeps no entries for a follower that copies its spill", story: "TestAFollowerCatchesUpInAnOutageThoughARound", edits: []edit{
 			{"replication/protocol/catchup.go", "return max(m.RecentBytes, m.BacklogBytes)", "return m.RecentBytes"}}},
 		mistake{name: "a node that has copied a spill restores from the bucket", story: "TestAFollowerThatWasAwayCatchesUpFromTheLeadersSpill", edits: []edit{

@@ -79,7 +79,7 @@ func (p *process) call(q *process, question []byte) ([]byte, error) {
 		return nil, errNoAnswer
 	}
 	if q.lender == nil {
-		q.lender = &loan.Lender{Cluster: q.head.Cluster, Archive: q.archive, PieceBytes: 1 << 10, BacklogBytes: int(w.config.WindowBytes), Offer: q.offerLoan}
+		q.lender = &loan.Lender{Cluster: q.head.Cluster, Archive: q.archive, PieceBytes: 1 << 10, BacklogBytes: w.config.CopyBytes(), Offer: q.offerLoan}
 		q.lender.Records = func(after entry.Position, through entry.Index) []entry.Record {
 			return q.withPrevious(q.replica.RecordsToLend(after, through))
 		}

@@ -78,6 +78,15 @@ func TestALoanThatIsCutShortAnywhereCanBeTakenAgain(t *testing.T) {
 	t.Error("the loan never ends")
 }
 
+func TestAFileOfTheBacklogThatIsLargerThanAnAnswerComesInPieces(t *testing.T) {
+	l, b := newLender(), newBorrower(t)
+	l.BacklogBytes = 7
+	lent, err := b.Borrow(t.Context(), replacing(l, -1, nil))
+	if err != nil || b.Archive.Spilled().Tip != lent.State.Position() {
+		t.Errorf("it has spilled through %v: %v", b.Archive.Spilled().Tip, err)
+	}
+}
+
 func TestALoanThatDoesNotFitTheDiskChangesNothing(t *testing.T) {
 	for disk, mark := range map[string]head.Mark{
 		"another cluster's":     {Cluster: cluster + 1},
