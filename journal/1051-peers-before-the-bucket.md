@@ -31,3 +31,12 @@ Peers did not help there at first. All three fill at the same write and refuse t
 | **Thirds by a hash of the value's name, from the voter's seat on** | A voter that stays full for 5 s drops to as many thirds as it held, and takes one back when that fits with a third to spare. All is covered down to a disk with room for a third. |
 
 A voter gives up no part while it has values that it cannot read from the bucket. It still reads from the bucket each value that it does not keep, to see that it is sound, as a full disk did before.
+
+## Measured
+
+These runs shared a machine whose load average was 100 to 380, so their counts mean more than their times. Each of three voters had a disk of 440 MB for 1 GB of values, with room for about half of them packed.
+
+At 1,500 writes a second, with a list of every key, the last watcher took 19 ms at the median and 138 ms at p99, in one run. Each voter dropped to one third, 10 to 15 s after its disk had filled.
+Until then it had read 550 to 700 values from the bucket. In the next 35 s the voters took 30,000 to 40,000 each from their peers, and 0, 0 and 280 from the bucket.
+
+At 2,000 a second and a load average of over 300, this build and the one before it both fell behind for good. There is no quiet run of either, and no timing of an empty node's fill against the bare download.

@@ -22,3 +22,22 @@ A list that has more to come is awaited for two minutes, and one that has ended 
 A sweep used to wait up to 45 s for young views, and then walked up to 16 old ones. With every node keeping every list's view, that would be 2.7 GB more garbage on each voter at the target, and a second of work for each view.
 Now the values that a record replaced are noted as it leaves memory, if a view may have them, at 32 bytes each. A sweep keeps those that are live at some view's revision. It waits for nothing, and works for any number of views.
 Views that nobody is reading may keep a quarter of the live data, and nothing once the disk is full.
+
+## A list with no view
+
+A node that has started since the list began still reads the chunks. It now leaves the values that it fetches ahead in its cache, and only their names in memory, so ten times as many fit. In the test of that case 9 pages of 20 read the bucket, where most did.
+
+## Measured
+
+119 pages of 500 values of 4 KB, under 1,000 to 2,000 writes a second, with 8 MiB of recent records. The machine's load average was 100 to 280, so these show little but the large differences. Seconds, for each run:
+
+| the list | before | now |
+|---|---|---|
+| stays on its node | 2.5, 1.6 | 2.5, 1.7, 1.6 |
+| moves to another full node, 8 s after its first page | 7.0, 5.1 | 2.1, 2.2, 3.9 |
+| pauses for 35 s | 5.5, 8.8 | 2.3, 1.8 |
+| stays on a light node | | 2.3, 2.8, 3.9 |
+| moves between light nodes | | 16.3, 3.0, 4.3 |
+| moves to a node that has restarted | 10.2, 5.3 | 7.1, 8.0 |
+
+The run of 16.3 s had five nodes on three busy cores, and none of them read a value from the bucket. That a moved list is at most twice as slow is thus likely, and not shown. After a restart it is four to five times as slow.
