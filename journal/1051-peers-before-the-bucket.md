@@ -38,5 +38,6 @@ These runs shared a machine whose load average was 100 to 380, so their counts m
 
 At 1,500 writes a second, with a list of every key, the last watcher took 19 ms at the median and 138 ms at p99, in one run. Each voter dropped to one third, 10 to 15 s after its disk had filled.
 Until then it had read 550 to 700 values from the bucket. In the next 35 s the voters took 30,000 to 40,000 each from their peers, and 0, 0 and 280 from the bucket.
+The build before, in the next run, had 29,000 events undelivered after two minutes, and more each second. That run was stopped.
 
 At 2,000 a second and a load average of over 300, this build and the one before it both fell behind for good. There is no quiet run of either, and no timing of an empty node's fill against the bare download.

@@ -33,8 +33,8 @@ A node that has started since the list began still reads the chunks. It now leav
 
 | the list | before | now |
 |---|---|---|
-| stays on its node | 2.5, 1.6 | 2.5, 1.7, 1.6 |
-| moves to another full node, 8 s after its first page | 7.0, 5.1 | 2.1, 2.2, 3.9 |
+| stays on its node | 2.5, 1.6 | 2.5, 1.7, 1.6, 2.7 |
+| moves to another full node, 8 s after its first page | 7.0, 5.1 | 2.1, 2.2, 3.9, 1.9 |
 | pauses for 35 s | 5.5, 8.8 | 2.3, 1.8 |
 | stays on a light node | | 2.3, 2.8, 3.9 |
 | moves between light nodes | | 16.3, 3.0, 4.3 |

@@ -120,6 +120,7 @@ As built, a trail of summaries stands in for most of that log: [920](920-a-check
 A node's record and its hello say whether it keeps a log. One that does not never acknowledges an entry, so no rule can count it as a voter, a successor or a last copy.
 It gets entries as summaries, with the values of the ranges that it has asked for, and asks a voter for any other value by its name. When voters are lacking, the leader asks such a node that has
 the disk to become a full one, which it does under a new incarnation. A list's first page pins its revision at the voters, by a message with a time limit.
+As built, it gets whole entries and turns full in place, and every node keeps a list's view: [1050](1050-light-nodes.md), [1052](1052-a-list-keeps-its-view.md).
 
 ## The takeover
 
