@@ -92,7 +92,18 @@ A store of small values gets none, since its outline is its snapshot, and keeps 
 
 A node without a checkpoint now restores while it checks its bucket, which took 2.4 s of round trips in which nothing was loaded. The head that it goes by is unchecked, so the state is only a candidate, like a checkpoint's.
 
+| the archive alone, 6,000,000 keys, on 12 cores of a machine that was oversubscribed four to twelve times | seconds | CPU seconds, with the emulator's | read |
+|---|---|---|---|
+| 3,000,000 entries, after which an outline is due | 7.3, 7.5, 10.3, 12.9 | 19 to 22 | 0.24 GB |
+| 12,000,000, the old bound; one run, between the two worst above | 47.7 | 59 | 0.72 GB |
+
+v0.4.0's formats took 18 s and 34 s of CPU for the second row, on three calmer cores. So only the ratio of these rows means much.
+
+**A vote in 7 s is not shown.** That worst case takes 7 s by itself, and a node has more to do. No quiet machine was free, and two runs of whole nodes with 1,500,000 keys did not finish loading in their time.
+With 1,000,000 keys a node voted after 4.6 to 9.4 s with the early restore, and 8.5 to 12.4 without. The machine's load was 200 in the first runs and 300 in the second, so that proves nothing.
+Its log does show the snapshot loading from 0.15 s on, while the checks end at 2.6 s. It had its values 5 to 10 s after its vote, against a download of 0.4 s, so twice the download is missed too.
+
 ## Not built: snapshots off the leader
 
 Outlines cut the snapshots of ten fleets from one in 400 s to one in 1,270. Each is now spread over 256 s and not 128, which is about 50 MB/s of packed values, and up to eight parts go at once if they fit the memory of four.
-What is left on the leader is a fifth of the time at that rate. Handing it to a voter would take a message, a serial that outlives the message, and a second writer whose late puts and layers the sweep must know of.
+What is left on the leader is a fifth of the time at that rate. Its effect on a write's p99 was not measured. Handing it to a voter would take a message, a serial that outlives the message, and a second writer whose late puts and layers the sweep must know of.
