@@ -99,7 +99,7 @@ The builds took turns on a shared machine with a load of 100 to 250, so only the
 | at 12,000, chunks, in the runs that kept up | 2,398 | 2,443, 2,452 | **1,652** |
 | the benchmark's pods at 1,000, between zones | 1,543 | | 1,598 |
 
-**Values of 1 MB are no quicker.** Sixteen callers put them on three nodes, with one watcher that wants previous values. Each takes about 33 ms of processor time either way, most of it in copies if it is random.
+**Values of 1 MB are quicker only with room for the backlog.** Sixteen callers put them on three nodes of 3 GiB, with one watcher that wants previous values. Each takes about 33 ms of processor time either way, most of it in copies if it is random.
 
 | | v0.4.0 | now | now, with nothing packed |
 |---|---|---|---|
@@ -107,7 +107,9 @@ The builds took turns on a shared machine with a load of 100 to 250, so only the
 | text, a second | 137, 183, 188, 211, 238 | 132, 169, 194, 194, 197 | 115, 124 |
 | text, p99 in ms | 159 to 211 | **290 to 470** | 464, 513 |
 
-The longer tail is there without packing too. Its cause was not found.
+The longer tail is there without packing too. All writes stop together, for about one or two puts to the bucket, so it seems to be the backlog's limit. That counts plain bytes, previous values too, and 384 MiB is 190 such writes.
+The tail goes with a bucket that has no latency. It also goes with nodes of 12 GiB, where text ran at 264 to 284 a second with a p99 of 126 to 149 ms, against v0.4.0's 187 and 224 with 143 and 189 ms.
+Why v0.4.0 has a shorter tail at 3 GiB was not found.
 
 ## Smaller decisions
 
