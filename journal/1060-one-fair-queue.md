@@ -47,3 +47,33 @@ Most were found with the gate before a model of a cluster, in `gate_test.go`. Th
 - That room for those who hold less is enough. When the window shrank below what was stuck behind a full backlog, nobody got in. Stuck writes now count only against their own caller.
 - That the leader's own writes stood in its line while the backlog was full. They waited outside, and all came first when there was room.
 - That a spare sixteenth of the backlog would be there. One large entry that fills the backlog can overshoot by as much, so the spare room begins where that ends.
+
+## The figures
+
+All are from a shared machine of 32 cores whose load was between 60 and 300, so only large differences mean anything. The modest client's times are in ms, with three nodes on three cores.
+"Before" is the outside test that showed the problem, on a quieter machine, unless the row says that it was run again.
+
+| beside | before: median, p99 | after | which change |
+|---|---|---|---|
+| 3,000 writers, run again | 50, 344; 62, 277 | 14, 56; 13, 57 | the narrow window |
+| a flood of 120,000 a second, run again | 102, 1,948, and a fifth refused | 43, 420, and none refused | the lines |
+| 2,000 callers comparing a prefix | p99 3,000 | 26, 204 with the lines alone; 4, 245 with the scan | |
+| 1,000 callers of short lists, run again | 234, 838 | 17, 70, for a quarter fewer lists | a turn that lasts until the list is encoded |
+| a hot key of 512 KiB | 1,000, 3,000 | 5, 72, on twelve cores | the spare room |
+| ten times the capacity, on one core, run again | 658, 3,721; 633, 4,139; a quarter refused | 466, 3,232; 508, 1,166; none refused | |
+
+At ten times, 3,900 and 4,500 a second were confirmed before, and 4,200 and 3,400 after, of a capacity of 11,000 to 14,000. So **the goal of four fifths is missed, and nothing was gained there.** It needs a refusal to cost a fortieth of a write.
+A refusal no longer scans its own error's text, allocates a call or encodes its headers, which were about a quarter of it by the profile. That was not timed by itself.
+`bench overload --times 10` gave 26% and a takeover with its lean client, and 11% through a proxy, but its generator lagged by 15 and 53 s.
+
+With one caller alone, the gate and the leader's line are about 1.5% of the leader's profile, and a step costs what it did. Rates by turns were too noisy to tell 3%: 79,000, 69,000 and 25,000 before, and 56,000, 63,000 and 28,000 after. The first two of those were before the prefetching was mended.
+
+A process on package `client` that was offered more than it could send confirmed 9 writes a second, and left most of the rest in doubt. With a gate of its own it confirmed 2,600 and 1,800.
+
+## What is left
+
+- **A deletion of 500,000 keys** holds up all writes for about 0.9 s: 0.25 to decide, 0.13 to encode, 0.2 to apply, and 0.07 and 0.2 to decode and apply at a follower, one after another. Deciding beside the log would leave 0.6. To reach 0.25 an entry must name the range and not its keys.
+- **Large values.** The base of a write of 1 MB includes its own work, so several are let in at each node, and a modest client's median is 100 ms.
+- **A node's window goes by its own rate,** so nodes do not converge quickly on equal shares of one caller's bulk load.
+- **Streams that are never read at a proxy** (N20), **watchers behind a starved proxy** (N35, which still showed) and **a crowd of package clients** (X6) are open. None is about writes that wait, and the first and last were not run again.
+- The matrix was run only direct and without users.

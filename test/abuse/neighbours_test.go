@@ -49,7 +49,7 @@ type neighbour struct {
 
 var neighbours = []neighbour{
 	{name: "3,000 writers", brief: true, prepare: func(n *noisy) func(context.Context) { return n.loop(3000, n.smallPut) }},
-	{name: "twice the capacity", prepare: func(n *noisy) func(context.Context) {
+	{name: "twice the capacity, or as much as can be sent", prepare: func(n *noisy) func(context.Context) {
 		probe, cancel := context.WithTimeout(n.t.Context(), 2*time.Second)
 		defer cancel()
 		n.loop(3000, n.smallPut)(probe)
