@@ -21,7 +21,7 @@ And it stops the leader's reads, which need only happen before the *successor's 
 Lifting a pause takes a put of the head, and so does a bid. So lifting ends no stall: it only saves an epoch.
 
 **Neither design replaces the trial or the rehearsal,** as we had hoped. Those keep *writes* going in an outage. Once `r` voters have paused or sealed, a bid may have landed,
-so nobody may commit until the bucket says whether it has. Only a look at the bucket beforehand can make that rare. So this is one more mechanism, of about 350 lines, and we say so.
+so nobody may commit until the bucket says whether it has. Only a look at the bucket beforehand can make that rare. So this is one more mechanism, of about 450 lines, and we say so.
 In return it changes no rule by which a write is confirmed.
 
 ## The rules

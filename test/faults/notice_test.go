@@ -12,7 +12,7 @@ import (
 // The store makes a bidder wait only for what is left of the head's second. See journal/970-trying-the-stores.md.
 func TestOneWriteASecondToANameNeedNotCostAFailoverASecond(t *testing.T) {
 	if !*full {
-		t.Skip("give -full: its limit needs a machine with processors to spare. test/sim has the same story, in simulated time")
+		t.Skip("its limit needs processors to spare, and test/sim has the same story in simulated time: give -full")
 	}
 	tr := begin(t, setup{})
 	var took []time.Duration
