@@ -65,3 +65,5 @@ With 8 GiB and a backlog of 256 MiB, on a machine whose load average was 250, th
 - A winner that has just started, or has long been without a leader, walks the unnamed chunks, which in a drain can now be hundreds. It lists 64 folders at a time, so 300 of the fleet's take about 20 round trips. Chunks of over 16,000 small writes still take one each.
 - While the store is that slow, the spill is never empty. A change of `--replicas` or of the encryption key waits for that.
 - The bytes in flight are in memory, so a node of 8 GiB carries 128 MB a second with puts of 2 s.
+- Writes of 1 MB that keep a small backlog full wait in longer stalls than before, of 250 to 550 ms where the p99 was 190, at the same rate. A larger `--backlog-bytes` ends that. The likely cause, which is not proved, is that
+  the window counts compressed bytes, so the whole backlog goes up together and its room comes back at once.
