@@ -52,6 +52,7 @@ func (o *overtaken) run(ctx context.Context, h *Hub) {
 			cursors[i] = history.Cursor{Range: w.Range, NoPut: w.NoPut, NoDelete: w.NoDelete, Next: w.next}
 		}
 		oldest, err := h.history.SkipCompacted(ctx, cursors)
+		h.history.FreshenIndex()
 		for i, w := range watchers {
 			if w.next = cursors[i].Next; err == nil && w.next < oldest {
 				w.stream.cancelWith(w, Response{CompactRevision: oldest})

@@ -216,8 +216,12 @@ func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
 
 // TryNextChange is NextChange that also reports whether r had more than keysMax keys.
 func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next int64, wider bool) {
-	h.freshenIndex()
 	x := &h.index
+	if h.indexing.TryAcquire(1) {
+		next := x.end() + 1
+		h.indexFromMemory(next, next)
+		h.indexing.Release(1)
+	}
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	if from < x.from || from > x.through {
@@ -238,9 +242,10 @@ func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next
 	return next, false
 }
 
-// freshenIndex adds what the index lacks, if that is in memory. It waits a little for another who does so, if the index
+// FreshenIndex adds what the index lacks, if that is in memory. It waits a little for another who does so, if the index
 // is far behind: a watcher that skipped only that far would have to replay the rest, and a failover brings thousands.
-func (h *History) freshenIndex() {
+// Its caller must hold no lock that a write or a delivery needs.
+func (h *History) FreshenIndex() {
 	through, present := h.index.end(), h.Current().Revision()
 	if through >= present {
 		return
