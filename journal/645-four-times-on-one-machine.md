@@ -27,7 +27,7 @@ All runs were on 32-core virtual machines that ran nothing else of ours. Each ra
 ## The long run
 
 At 44de3314 the ten minutes had a p99 of 12.7 ms, and by the minute 14.3, 13.2, 11.3, 11.4, 11.4, 11.5, 38.1, 13.3, 11.7 and 11.5. The generator's lag had a p99 of 1.6 ms.
-The processors waited 148 s for the host, of 11,554 used. [The manual](../docs/performance.md#on-one-machine) has the rest.
+The processors waited 148 s for the host, of 11,554 used. [A later page](1074-figures-of-earlier-builds.md#on-one-machine) has the rest.
 
 **The stall came back, with the bucket in memory.** So the emulator's disk was a wrong guess, or not the whole cause. In both runs it came within 10 s of a compaction, and reads did not stall. We did not find why.
 

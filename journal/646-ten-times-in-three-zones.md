@@ -35,7 +35,7 @@ On the second machines, with twelve connections each, they were 0.7 to 10 s. So 
 
 ## With all the keys
 
-[The manual](../docs/performance.md#in-three-zones) has the figures.
+[A later page](1074-figures-of-earlier-builds.md#in-three-zones) has the figures.
 
 - **30,000 a second** was stopped after 70 s, without an audit. The leader's step took 0.36 of its 4.3 cores, and its host withheld 2.7 more. Five learners fell behind and lost their clients to the other seven.
   Refused writes were sent again with their values, at ten times the usual bytes.

@@ -416,6 +416,11 @@ Each is true of the commits that it names.
 - [1011](1011-dealing-side-by-side.md) Dealing a storm side by side gained nothing
 - [1020](1020-layers-and-outlines.md) A snapshot costs what has changed
 - [1060](1060-one-fair-queue.md) One fair queue
+- [1070](1070-why-the-target-collapsed.md) Why the target collapsed
+- [1071](1071-watchers-at-the-target.md) Watchers at the target
+- [1072](1072-cleaning-evenly.md) Cleaning the cache evenly
+- [1073](1073-a-line-for-a-contested-key.md) A line for a contested key
+- [1074](1074-figures-of-earlier-builds.md) Figures of earlier builds
 
 ## Bugs
 
