@@ -3,6 +3,8 @@ package apitest
 import (
 	"context"
 	"errors"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,6 +37,9 @@ func (n *Node) Swamped() Faulty {
 
 // Flood makes ever more calls until the test ends. It returns once one has been refused for overload.
 func Flood(t *testing.T, call func(context.Context) error) {
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector leaves one process too slow to be both a flood and its server")
+	}
 	var (
 		calls    sync.WaitGroup
 		underWay atomic.Int32
