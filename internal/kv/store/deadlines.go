@@ -132,7 +132,8 @@ func (ds *Deadlines) expiry(l Lease) int64 {
 
 func (ds *Deadlines) renew(newest, committed *State, c *Command, now entry.Stamp) (Result, *entry.Body) {
 	var fx effects
-	v := Result{Revision: committed.Revision(), Clock: now.Clock, Succeeded: true, Leases: make([]LeaseResult, 0, len(c.Renewals))}
+	// What a pending lease has left is counted from Clock.
+	v := Result{Revision: committed.Revision(), Clock: now.Clock + ds.ClockMayGain, Succeeded: true, Leases: make([]LeaseResult, 0, len(c.Renewals))}
 	for _, r := range c.Renewals {
 		checked := map[int64]auth.Refusal{} // a check may cost a look at each of the lease's keys
 		for _, id := range r.Leases {
