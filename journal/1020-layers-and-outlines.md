@@ -82,6 +82,9 @@ Nine guards were taken out one at a time. Three tests still passed, since anothe
 `TestLayeredSeeds` has cold keys: of 200 runs, 95 met a layer, 40 several and 181 an outline. It catches five planted mistakes. A sixth, deleting an outline that is being written,
 needs an outline of several parts, and has a unit test instead.
 
+One of 50,000 fresh seeds found that a part could be put twice with different bytes. A snapshot that is no draft packed a part again after a failed put, and a value may come in another form each time.
+The first put could then land over the second, whose layout the meta has. All of a maintainer's parts are now put only if absent, as a draft's were: `TestAFailedPutOfAPartHarmsNoSnapshotWheneverItLands`.
+
 Two tests changed. `TestALargeSnapshotWaitsForMoreChunks` moved to package `layers` with all its cases. `TestVerifyCatchesObjectsThatDisagreeWithHistory` spoils the writer's keys
 directly, since a loader now sees only those with large values.
 

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,8 +11,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
@@ -412,5 +415,59 @@ func TestAnOutlineInProgressIsNotDeletedAndGoesOnceASnapshotHasPassedIt(t *testi
 	}
 	if l.Latest.Outline.Outline {
 		t.Errorf("the outline %+v is kept beside the draft %+v", l.Latest.Outline, l.Latest.Draft)
+	}
+}
+
+// A fickleLeader has its values plain at first, and packed from then on.
+type fickleLeader struct {
+	*Leader
+	packs *bool
+}
+
+func (l fickleLeader) Retain(*store.State) (Loader, func(int)) {
+	return func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+		for i, kv := range kvs {
+			if kvs[i] = kv.WithValue(l.ValueOf(kv)); *l.packs {
+				kvs[i] = kv.WithValue(entry.AppendPacked(nil, l.ValueOf(kv)))
+			}
+		}
+		return nil
+	}, func(int) {}
+}
+
+// A lateBucket fails the puts of parts while it holds, and keeps them to land later.
+type lateBucket struct {
+	bucket.Bucket
+	holds *bool
+	late  *[]func()
+}
+
+func (b lateBucket) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	if data := bytes.Clone(data); *b.holds && strings.HasPrefix(name, objname.SnapshotsPrefix) {
+		*b.late = append(*b.late, func() { _, _ = b.Bucket.Put(context.Background(), name, data, cond) })
+		return "", ErrFlaky
+	}
+	return b.Bucket.Put(ctx, name, data, cond)
+}
+
+func TestAFailedPutOfAPartHarmsNoSnapshotWheneverItLands(t *testing.T) {
+	for _, landsFirst := range []bool{false, true} {
+		l := NewLeader(t, Options{Parallelism: 1}, Policy{SnapshotBytes: 1})
+		l.Do(store.Put(&pb.PutRequest{Key: []byte("k"), Value: bytes.Repeat([]byte("value "), 1000)}))
+		l.Flush()
+		holds, packs, late := true, false, []func(){}
+		l.Archive.SetBucket(lateBucket{l.Bucket, &holds, &late})
+		l.Keeper = NewMaintainer(l.Archive, fickleLeader{l, &packs}, l.Policy)
+		if l.Keeper.Step(l.Ctx) == nil || len(late) == 0 {
+			t.Fatal("no put has failed")
+		}
+		if holds, packs = false, true; landsFirst {
+			late[0]()
+		}
+		if l.Run(1, 0); len(l.Latest.Snapshots) != 1 {
+			t.Fatal("no snapshot was taken")
+		}
+		late[0]()
+		l.WantSound()
 	}
 }

@@ -156,6 +156,7 @@ func (k *Maintainer) beginSnapshot(ctx context.Context, h head.Head) error {
 	}
 	s.Serial = k.nextSerial()
 	k.snapshot = a.newSnapshotWriter(s, state, load)
+	k.snapshot.repacks = true
 	if draft {
 		k.snapshot.outline = newOutlineWriter(k.snapshot)
 	} else {

@@ -47,6 +47,10 @@ type snapshotWriter struct {
 	meta    []byte // its object's first section, before compression
 	layouts []byte // its second
 
+	// repacks says that a part whose put has failed is packed again, perhaps from other forms of its values. That
+	// put may yet land, so parts are put only if they are absent. failed says that there has been such a put.
+	repacks, failed bool
+
 	alone bool // it is an outline, and no draft's
 
 	// The rest is for a draft: see draft.go.
@@ -106,7 +110,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 	switch {
 	case err != nil:
 		// A failed put may yet land, so no part may be packed again with other values.
-		if w.maySalvage = nil; len(w.lost) > 0 {
+		if w.maySalvage, w.failed = nil, true; len(w.lost) > 0 {
 			err = errors.Join(err, w.lost[0])
 		}
 	case len(w.keys)+len(w.unread) == 0:
@@ -165,7 +169,9 @@ func (w *snapshotWriter) putPart(ctx context.Context, p part) (part, error) {
 	defer release()
 	defer a.NoteBuffer(packer.bytes())()
 	err = a.Retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
-	if errors.Is(err, bucket.ErrConditionFailed) {
+	if errors.Is(err, bucket.ErrConditionFailed) && !w.draft.Outline && !w.failed {
+		err = nil // only these very bytes have been sent under that name
+	} else if errors.Is(err, bucket.ErrConditionFailed) {
 		p.partLayout, err = w.adoptPart(ctx, p)
 	} else if err == nil && attempts == 1 {
 		packer.retire(w.packers, a.opts.packerBytes())
@@ -215,7 +221,7 @@ func (w *snapshotWriter) putSections(ctx context.Context, name string, first, se
 }
 
 func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) error {
-	return w.archive.putObject(bucket.WithRepeats(ctx), name, object, bucket.Condition{Absent: w.draft.Outline})
+	return w.archive.putObject(bucket.WithRepeats(ctx), name, object, bucket.Condition{Absent: w.draft.Outline || w.repacks})
 }
 
 // needs reports whether w, which may be nil, is at work on an object, or builds on it.
