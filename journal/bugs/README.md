@@ -532,4 +532,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [P2](bug-P2-ready-after-an-outage-that-only-followers-met.md) A leader was ready after an outage that only its followers had met
 - [seeds-3](bug-seeds-3-spilled-uploads-pile-up.md) Uploads of the backlog piled up in memory
 - [seeds-4, seeds-5](bug-seeds-4-two-stalls-in-60000-seeds.md) Two stalls in 60,200 fresh seeds (open)
+- [queue-1](bug-queue-1-a-backlog-of-one-write.md) No write is confirmed for 5 s while the backlog holds only one (open)
 - [seeds-7](bug-seeds-7-a-pending-renewal-promised-too-much.md) A pending renewal promised time that the clock then skipped

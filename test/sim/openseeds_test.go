@@ -28,3 +28,10 @@ func TestANodeThatReadsTwoChunksAtATimeIsBackWithinHalfAMinute(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestWritesAreConfirmedThoughTheBacklogHoldsOneAndCommitsWaitForTheBucket(t *testing.T) {
+	known.SlowBug(t, "queue-1", "no write was confirmed for 5s")
+	if _, err := runSeed(1200015810, nil); err != nil {
+		t.Fatal(err)
+	}
+}
