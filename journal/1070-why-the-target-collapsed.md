@@ -32,6 +32,9 @@ Each row is one run, but for the last. Other work landed between them, so no gai
 | a cheaper chunk, with `GOMAXPROCS=10` | 26, 272 | 1,238 |
 | the queue's window opened for callers that are alike; three runs | 16, 97; 15, 121; 15, 89 | 378; 355; 481 |
 
+Three last runs left `GOMAXPROCS` alone. The host withheld 79, 305 and 367 core-seconds, against 12 to 48 in the three above, so they do not show which of the two mattered.
+In memory, 24,600 a second were confirmed with a p99 of 10 s. On the disk it was 27,100 with 3.7 s, and 29,800 with 0.41 s. All were cut off at 78 s, before their audits. **So a machine that is this full can still collapse.**
+
 ## What binds next
 
 - Every three or four seconds the p99 rises severalfold while one node takes two more cores. That looks like its collector, and has not been proved.
