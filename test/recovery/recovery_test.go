@@ -3,6 +3,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -207,7 +208,9 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	var last int64
 	for i := 0; last < flushed()+12; i++ {
 		want = append(want, fmt.Sprintf("tail-%02d", i))
-		last = s.put(s.survivor, want[i+1], strings.Repeat("x", 1<<20))
+		value := make([]byte, 1<<20)
+		_, _ = rand.Read(value) // or it would be packed to a few bytes
+		last = s.put(s.survivor, want[i+1], string(value))
 	}
 	s.other.Pause() // lest it take over
 	s.leader.Kill()
