@@ -27,6 +27,16 @@ The check of a head from the bucket had a gap of its own: a tip that lay within 
 A clone passes if it has dropped or damaged its history around the node's position. The chain of checksums is the only evidence, and an honest bucket that has done the same gives the same answers to every request.
 Entries of a clone's leader that contradict committed ones in memory stop the process, as they did before, and it loses nothing.
 
+A node protects only what it knows to be committed. A clone's leader can replace its newest entries, or the log of a node that has just restarted, as any later leader could. Nothing on that node tells such entries from ones that were never confirmed.
+
+## What a tester found
+
+Nineteen runs with a paused node, failovers and outages lost nothing, and met no new stall. There were two finds.
+
+- **A clone's backlog could still replace committed entries,** by [the copying of files](1031-catching-up-from-the-backlogs-files.md) that came an hour later. A copy began at the flushed tip, which a clone shares. A node now spills its own committed entries first, so the copy must follow them.
+  A node that is restoring cannot spill, and is not protected so.
+- **A follower that holds a head back can restore from its own backlog again and again,** about 200 times in a second, until it has read the head. That is not mended.
+
 ## Checks
 
 The tests in `lineage_test.go` and `clonepeer_test.go` fail without the change. The simulation's stories and 1,500 fresh seeds pass, as do the stories of copies in test/recovery.

@@ -92,7 +92,7 @@ func checkExpanded(f *pflag.Flag) error {
 	if _, err := os.Stat(value); isDirectory && err == nil {
 		return nil
 	}
-	return fmt.Errorf("--%s %q has a variable, a ~ or quotes that nothing has expanded: write the value itself", f.Name, value)
+	return fmt.Errorf("--%s %q has a variable, a ~ or quotes that nothing has expanded: write the value itself. A directory that really has that name must be made first", f.Name, value)
 }
 
 // withinEdits reports whether adding, dropping or changing up to n letters makes b of a.

@@ -35,7 +35,16 @@ func (m *Machine) copySpillOf(name string) {
 	if c.cancel != nil && c.from != name {
 		c.cancel()
 	}
-	c.from, c.epoch = name, m.epoch
+	if c.from, c.epoch = name, m.epoch; name != "" {
+		m.spill.through = max(m.spill.through, m.settled)
+	}
+}
+
+// ownEntriesGoFirst reports whether this node has committed entries to spill. A copy is checked only against
+// the position that it follows, so one from a clone's leader could otherwise take their place.
+func (m *Machine) ownEntriesGoFirst() bool {
+	stored := m.storedTip()
+	return !m.restore.needed && m.log.contains(stored) && stored.Index < min(m.spill.through, m.settled)
 }
 
 // copySpill takes in the chunks that have arrived, and asks for the next.
@@ -51,7 +60,7 @@ func (m *Machine) copySpill() {
 		c.arrived, m.spill.writing = nil, false
 		m.takeCopied(arrived)
 	}
-	if c.from == "" || m.now < c.retryAt || !m.maySpill() {
+	if c.from == "" || m.now < c.retryAt || !m.maySpill() || m.ownEntriesGoFirst() {
 		return
 	}
 	from, epoch := c.from, c.epoch

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,5 +79,40 @@ func TestOnlyACommittedEntryRefutesAnotherInItsPlace(t *testing.T) {
 		if got := m.CommittedOtherThan(e.Position); got != (e.Index <= m.settled) || i < len(ours) && m.CommittedOtherThan(ours[i].Position) {
 			t.Errorf("at %v: %t", e.Position, got)
 		}
+	}
+}
+
+// A lenderSpy notes where each copy of a backlog is to begin.
+type lenderSpy struct {
+	headSpy
+	asked []entry.Position
+}
+
+func (s *lenderSpy) CopySpilled(_ string, after entry.Position, _ func([]head.Chunk, bool, error)) func() {
+	s.asked = append(s.asked, after)
+	return func() {}
+}
+
+// A clone's backlog follows the flushed tip too.
+func TestACopyOfABacklogMustFollowAllThatIsCommitted(t *testing.T) {
+	_, flushed := entriesAfter(entry.Origin, 1, 5)
+	ours, confirmed := entriesAfter(flushed, 1, 5)
+	_, oldest := entriesAfter(flushed, 2, 20)
+	cfg, spy := DefaultConfig(), &lenderSpy{}
+	cfg.Self = head.Member{Name: "self", Incarnation: 1}
+	own, other := head.Member{Name: "own", Incarnation: 2}, head.Member{Name: "other", Incarnation: 3}
+	known := head.Version{Head: cfg.Bootstrap(1, 0)}
+	known.Counter, known.Epoch, known.Holder, known.Tip = 5, 1, own, flushed
+	m := New(cfg, spy, spy, slog.New(slog.DiscardHandler), Start{Head: known, Base: flushed}, Now{Instant: 9 * time.Hour})
+	m.Receive(own, &Append{Epoch: 1, After: flushed, Entries: ours, Committed: confirmed.Index})
+	m.restore.needed = false
+
+	bid := known
+	bid.Counter, bid.Epoch, bid.Holder = 6, 2, other
+	m.Receive(other, &Append{Epoch: 2, Head: &bid, After: oldest, Oldest: true, Spilled: oldest.Index, Committed: oldest.Index})
+	m.copySpill()
+	m.chunksSpilled([]head.Chunk{{After: flushed, Last: confirmed}}, []int64{1}, nil)
+	if m.copySpill(); !slices.Equal(spy.asked, []entry.Position{confirmed}) {
+		t.Errorf("it has asked for what follows %v, and has committed %v", spy.asked, confirmed)
 	}
 }
