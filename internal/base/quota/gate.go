@@ -103,6 +103,8 @@ const (
 	insistence = 3
 	// refusalLeadMax is time enough for a refusal to reach a caller before its deadline.
 	refusalLeadMax = 250 * time.Millisecond
+	// usefulMin is what a failover may take, so a shorter wait is no sign of an overload.
+	usefulMin = 500 * time.Millisecond
 	// A write is stuck once it has taken stuckFactor times what it should.
 	stuckFactor = 4
 	// laneBits puts writes whose costs differ by a factor of about 32 in different lines.
@@ -124,7 +126,10 @@ func CallerFor(group, member string, cost int64) fair.Caller {
 }
 
 // Useful returns how long a write may wait whose caller gives up after so long. All that the caller would hear after that is its own timeout.
-func Useful(left time.Duration) time.Duration { return max(left-min(left/10, refusalLeadMax), 1) }
+// A very short deadline ends its call by itself, and is no ground for saying that there are too many.
+func Useful(left time.Duration) time.Duration {
+	return max(left-min(left/10, refusalLeadMax), usefulMin)
+}
 
 // IsFull reports whether anyone may be refused just now. It takes no lock.
 func (g *Gate) IsFull() bool { return g.waiting.Load() >= g.limit.Load() }

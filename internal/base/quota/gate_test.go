@@ -205,7 +205,7 @@ func TestWhatAFailoverHasLeftGoesAsFastAsTheClusterCanTakeIt(t *testing.T) {
 	onRig(t, capacity, func(r *rig) {
 		c := &client{rate: rate}
 		r.run(2*time.Second, c)
-		r.capacity = 0
+		r.capacity, c.rate = 0, 20_000
 		r.run(gap, c)
 		r.capacity = capacity
 		r.run(gap*rate/(capacity-rate)+20*ms, c)
@@ -343,4 +343,16 @@ func TestAGateCostsAClusterWithSlowCommitsLittle(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriteWithAShortDeadlineIsNotRefusedInAHiccup(t *testing.T) {
+	onRig(t, 10_000, func(r *rig) {
+		c := &client{rate: 9000, cost: 1, deadline: 100 * ms}
+		r.run(3*time.Second, c)
+		r.capacity, c.rate = 0, 20_000
+		r.run(200*ms, c)
+		if c.refused > 0 {
+			t.Errorf("%d writes were refused while nothing was served for 200 ms", c.refused)
+		}
+	})
 }
