@@ -135,7 +135,7 @@ func (w *promptWrite) outcome(ctx context.Context) (store.Result, error) {
 	case w.ended:
 	case s.gate.Withdraw(w.ticket):
 		w.rpc.Count(grpcserver.Queue, time.Since(w.began))
-		w.verdict, w.failure = s.dropped(ctx)
+		w.verdict, w.failure = s.dropped()
 	default:
 		w.rpc.Count(grpcserver.Queue, w.ticket.Waited())
 		if w.verdict, w.failure = s.endTrip(ctx, &w.trip); !w.over.Load() {

@@ -73,7 +73,7 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 	}
 	passes := s.gate.Await(ctx, &w.ticket)
 	if grpcserver.CountSince(ctx, grpcserver.Queue, now); !passes {
-		return s.dropped(ctx)
+		return s.dropped()
 	}
 	defer grpcserver.CountSince(ctx, grpcserver.Quorum, time.Now())
 	p := w.Proposal
@@ -85,8 +85,8 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 }
 
 // dropped returns the outcome of a write that has never had its turn.
-func (s *Server) dropped(ctx context.Context) (store.Result, error) {
-	if s.writesHaveStopped() || ctx.Err() != nil && !s.gate.Stats().Overloaded {
+func (s *Server) dropped() (store.Result, error) {
+	if s.writesHaveStopped() {
 		return store.Result{}, fmt.Errorf("%w: %w", store.ErrRefused, context.DeadlineExceeded)
 	}
 	return store.Result{Refusal: store.Overloaded}, nil
