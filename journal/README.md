@@ -45,6 +45,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [141](141-told-by-a-survivor.md) How a client learns of a death: told by a survivor, with heartbeats from the node
 - [142](142-watches-pass-through-the-proxy.md) Watches pass through the proxy, and what else we tried for its speed
 - [1082](1082-the-target-on-nine-machines.md) The target on nine machines
+- [1083](1083-where-the-time-goes.md) Where the time goes at the target
 - [1081](1081-who-is-doing-it.md) Who is doing it: a meter that runs only while somebody looks
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 - [671](671-clients-spread-and-keep-to-their-zone.md) Clients spread, and keep to their zone
