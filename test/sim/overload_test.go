@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -133,20 +132,5 @@ func TestAModestCallerDoesNotWaitForABacklogThatAnotherHasFilled(t *testing.T) {
 			}
 		}
 		w.expect(waited > 0, "the backlog has held up the flood")
-	})
-}
-
-func TestAWriteThatWaitedForALeaderIsNotToldOfAnOverload(t *testing.T) {
-	tell(t, usualPlan(3, 3), func(w *world) {
-		old, p := w.holder(), w.follower().process
-		old.kill()
-		w.until("the follower has no leader", func() bool { return p.replica.Route().Leader == "" })
-		x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(1)}}, false)
-		x.proposal.Claim = fair.Claim{Cost: 1, Left: time.Microsecond}
-		var failure error
-		p.submit(replica.NewWrite(x.proposal), 3*second, func(_ store.Result, err error) { failure = err })
-		w.runFor(4 * second)
-		w.expect(errors.Is(failure, store.ErrRefused), "the write ends unsent, by its own deadline")
-		old.start()
 	})
 }

@@ -227,7 +227,6 @@ func (r *Replica) dispatch() (sent bool) {
 	local := route.Leader == r.Self.Name
 	for {
 		var c *Call
-		linkIsBusy := !local && r.sentBytes > r.WindowBytes/2
 		switch {
 		case len(r.heldUrgent) > 0 && now >= r.urgentAt:
 			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
@@ -240,7 +239,7 @@ func (r *Replica) dispatch() (sent bool) {
 			r.heldOutOfOrder = false
 			continue
 		case r.held.Len() > 0 && (local || r.mayForward(route.Leader)):
-			c = r.held.Pop(linkIsBusy)
+			c = r.held.Pop(!local && r.sentBytes > r.WindowBytes/2)
 		default:
 			return sent
 		}
@@ -249,8 +248,7 @@ func (r *Replica) dispatch() (sent bool) {
 		case !c.isLate(now):
 			r.send(c)
 			sent = true
-		case !linkIsBusy: // it has waited for a leader, which is no overload, and its owner is about to cancel it
-		case c.attemptsInDoubt == 0 && !c.proposal.Repeat:
+		case c.attemptsInDoubt == 0 && !c.proposal.Repeat: // or else its owner is about to cancel it
 			c.Verdict = store.Result{Refusal: store.Overloaded}
 			r.finish(c)
 		}
