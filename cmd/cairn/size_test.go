@@ -9,16 +9,16 @@ func TestSizesAreReadWithOrWithoutAUnit(t *testing.T) {
 		"": 0, "1KiBGiB": 0, "9999999999TiB": 0, "512m": 0, "8g": 0, "8Gb": 0, "1.5": 0, "Gi": 0, "8,5Gi": 0, "0.0001K": 0,
 	} {
 		var got, again int64
-		s := size[int64]{&got}
+		s := sizeValue[int64]{&got}
 		if err := s.Set(text); got != want || (err != nil) != (want == 0) {
 			t.Errorf("%q is %d, or %v: %v", text, got, s, err)
 		}
-		if err := (size[int64]{&again}).Set(s.String()); err != nil || again != got {
+		if err := (sizeValue[int64]{&again}).Set(s.String()); err != nil || again != got {
 			t.Errorf("%d is shown as %v, which is read as %d: %v", got, s, again, err)
 		}
 	}
 	for bytes, want := range map[int]string{1000: "1000", 1536 << 10: "1536KiB", 8 << 30: "8GiB"} {
-		if got := (size[int]{&bytes}).String(); got != want {
+		if got := (sizeValue[int]{&bytes}).String(); got != want {
 			t.Errorf("%d is shown as %s", bytes, got)
 		}
 	}
