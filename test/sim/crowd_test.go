@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func init() {
@@ -11,6 +12,10 @@ func init() {
 			{"replication/protocol/crowd.go", "return l.now < l.crowdedUntil", "return false"}}},
 		mistake{name: "a crowd waits for an inlet that has stalled", story: "TestACrowdOutlastsItsInlet", edits: []edit{
 			{"replication/protocol/crowd.go", "return 4 * c.Heartbeat", "return 40 * c.Heartbeat"}}},
+		mistake{name: "a leader blames its relays for its own delay", story: "TestALeaderThatIsSlowItself", edits: []edit{
+			{"replication/protocol/crowd.go", "return q != p && q.via == nil", "return false"}}},
+		mistake{name: "a relay that passes entries on slowly is kept", story: "TestACrowdLeavesARelayThatIsSlow", edits: []edit{
+			{"replication/protocol/crowd.go", "if !feedsAny || ", "if false && !feedsAny || "}}},
 		mistake{name: "one of a crowd that its inlet cannot reach is left there", story: "TestACrowdOutlastsItsInlet", edits: []edit{
 			{"replication/protocol/crowd.go", "if p.via != nil && p.via == inlet && ", "if false && "}}})
 }
@@ -68,5 +73,73 @@ func TestACrowdOutlastsItsInlet(t *testing.T) {
 				w.expectOneCrossing()
 			})
 		})
+	}
+}
+
+// nineLikePlan has a voter and learners in each zone.
+func nineLikePlan() plan {
+	p := zonedPlan(3, "x", "y", "z", "y", "y", "z", "z")
+	p.config.DirectBytes = 0
+	return p
+}
+
+func TestALeaderThatIsSlowItselfSendsNoMoreCopies(t *testing.T) {
+	t.Parallel()
+	for name, p := range map[string]plan{"zones": nineLikePlan(), "none": relayingPlan()} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, p, func(w *world) {
+				w.makeLeader(w.nodes[0])
+				w.runFor(4 * second)
+				setLag := func(lag time.Duration) {
+					for _, n := range w.others(w.nodes[0]) {
+						w.path(w.nodes[0], n).lag = lag
+					}
+				}
+				sent := 0
+				for range 3 {
+					for lag := 50 * ms; lag <= 300*ms; lag += 50 * ms {
+						setLag(lag)
+						sent += w.sentToLearners(100 * ms)
+					}
+					setLag(0)
+					sent += w.sentToLearners(second)
+				}
+				w.expect(sent == 0, fmt.Sprintf("the leader sent the learners %d entries itself", sent))
+			})
+		})
+	}
+}
+
+func TestACrowdLeavesARelayThatIsSlow(t *testing.T) {
+	t.Parallel()
+	for name, p := range map[string]plan{"zones": crowdPlan(), "none": relayingPlan()} {
+		for _, side := range []string{"in", "on"} {
+			t.Run(name+"/"+side, func(t *testing.T) {
+				tell(t, p, func(w *world) {
+					relay, crowd := w.crowdOfY()
+					if name == "none" {
+						relay = w.votingFollower()
+					}
+					paths := []*route{w.path(w.holder(), relay)}
+					if side == "on" {
+						paths = nil
+						for _, n := range crowd {
+							paths = append(paths, w.path(relay, n))
+						}
+					}
+					// The lag grows as a queue's does, so the entries never stop coming.
+					for lag := 50 * ms; lag <= 450*ms; lag += 50 * ms {
+						for _, path := range paths {
+							path.lag = lag
+						}
+						w.runFor(100 * ms)
+					}
+					w.expectCurrent(crowd, 7*second, 300*ms)
+					for _, path := range paths {
+						path.lag = 0
+					}
+				})
+			})
+		}
 	}
 }

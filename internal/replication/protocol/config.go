@@ -93,7 +93,7 @@ func DefaultConfig() Config {
 		RecentBytes:     512 << 20,
 		RecentTime:      2 * time.Minute,
 		WindowBytes:     16 << 20,
-		DirectBytes:     256 << 20,
+		DirectBytes:     32 << 20,
 		StepKeys:        2048,
 	}
 }
