@@ -187,11 +187,10 @@ func TestTheQuotaWarnsRaisesEtcdsAlarmAndClearsItByItself(t *testing.T) {
 	requireAlarms(1)
 	for _, n := range c.Nodes() {
 		client := clustertest.Client(t, n.ClientAddress)
-		for _, err := range []error{errorOf(client.Put(ctx, "one more", "")), errorOf(client.Grant(ctx, 60))} {
-			if !errors.Is(err, rpctypes.ErrNoSpace) {
-				t.Errorf("a full store answers %v at %s", err, n)
-			}
+		if _, err := client.Put(ctx, "one more", ""); !errors.Is(err, rpctypes.ErrNoSpace) {
+			t.Errorf("a full store answers %v at %s", err, n)
 		}
+		must(t, errorOf(client.Grant(ctx, 60))) // from the reserve
 	}
 
 	must(t, errorOf(client.Delete(ctx, "/keys/000000000000")))

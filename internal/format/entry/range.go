@@ -18,6 +18,16 @@ func RangeOf(key, rangeEnd []byte) KeyRange {
 	return KeyRange{key, rangeEnd}
 }
 
+// PrefixRange returns the keys that begin with prefix.
+func PrefixRange(prefix []byte) KeyRange {
+	for n := len(prefix) - 1; n >= 0; n-- {
+		if prefix[n] < 0xff {
+			return KeyRange{Start: prefix, End: append(bytes.Clone(prefix[:n]), prefix[n]+1)}
+		}
+	}
+	return KeyRange{Start: prefix}
+}
+
 // Contains reports whether key is in r.
 func (r KeyRange) Contains(key []byte) bool {
 	return bytes.Compare(key, r.Start) >= 0 && (r.End == nil || bytes.Compare(key, r.End) < 0)

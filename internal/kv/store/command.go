@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
 
 // A Kind says what a Command asks for, and which of its fields count.
@@ -32,6 +33,7 @@ const (
 	KindTokens                  // Tokens, Wall
 	KindJump                    // Revision: skip ahead to it, unless the store is there already
 	KindImport                  // Import
+	KindLimit                   // Limit
 	kindEnd
 )
 
@@ -58,6 +60,7 @@ type Command struct {
 	Tokens   []auth.TokenRecord
 	Wall     int64 // the sender's time, in Unix milliseconds
 	Import   *Import
+	Limit    *limit.Change
 
 	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
 	// plainBytes is 0 unless Txn's values are packed (see packed.go), and is then what TxnBytes was before.
@@ -96,7 +99,7 @@ func (c Command) Size() int {
 		_, bytes := c.Import.weigh()
 		return bytes
 	}
-	if c.Kind == KindAuth || c.Kind == KindRenew {
+	if c.Kind == KindAuth || c.Kind == KindRenew || c.Kind == KindLimit {
 		return len(c.Append(nil))
 	}
 	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + c.TxnBytes()
@@ -133,6 +136,9 @@ func (c Command) Append(b []byte) []byte {
 	}
 	if c.Kind == KindImport {
 		return c.Import.append(b)
+	}
+	if c.Kind == KindLimit {
+		return c.Limit.Append(b)
 	}
 	if c.Kind == KindTokens {
 		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
@@ -191,6 +197,8 @@ func DecodeCommand(b []byte) (Command, error) {
 		c.Auth = auth.ReadChange(&r)
 	case c.Kind == KindImport:
 		c.Import = readImport(&r)
+	case c.Kind == KindLimit:
+		c.Limit = limit.ReadChange(&r)
 	case c.Kind == KindTokens:
 		c.Wall = readInt(&r)
 		c.Tokens = auth.ReadTokenRecords(&r)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
 
 // A command that would exceed either bound is refused as TooLarge.
@@ -84,17 +85,17 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 	if c := &p.Command; c.Kind == KindJump && v.Refusal == Accepted && c.Revision > s.Revision() {
 		return v, &entry.Body{JumpTo: c.Revision}
 	}
-	if v.Refusal == Accepted && !quota.admits(s, p.Command.Kind, changes) {
-		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace}, nil, nil
+	if passed, lacks := s.lacksRoom(quota, p.Command.Kind, changes); lacks && v.Refusal == Accepted {
+		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace, Limit: passed}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && fx.policyChange == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && fx.policyChange == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0 && len(fx.limits) == 0
 	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil
 	}
-	// Only root can compact or change users, and may be doing so to end a flood.
-	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth)
+	// Only root can compact, or change users or limits, and may be doing so to end a flood.
+	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth || p.Command.Kind == KindLimit)
 	if identified && !v.Wrote && !administers && !s.requests.budgets.hasRoom(fx.id.Owner, v) {
 		if fences {
 			return Result{Revision: v.Revision, Refusal: TooOld}, nil
@@ -181,6 +182,8 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 		v.Refusal = s.fence(caller)
 	case KindAuth:
 		v.Refusal = s.administer(quota, c.Auth, fx)
+	case KindLimit:
+		v.Refusal = s.changeLimit(c.Limit, now, fx)
 	case KindTokens:
 		s.recordTokens(c, now, fx)
 	case KindImport:
@@ -210,7 +213,7 @@ func (s *State) compact(revision int64, fx *effects) Refusal {
 func (s *State) Housekeep(now entry.Stamp) *entry.Body { return s.HousekeepWithin(Quota{}, now) }
 
 // HousekeepWithin returns the body of an entry that the passing of time calls for, or
-// nil: one key lease's expiry, a higher floor for request ids, or just the clock.
+// nil: one key lease's expiry, a higher floor for request ids, a change to a limit, or just the clock.
 func (s *State) HousekeepWithin(quota Quota, now entry.Stamp) *entry.Body {
 	next, leased := s.leases.nextToExpire()
 	if leased && now.Clock > next.Expiry {
@@ -220,6 +223,10 @@ func (s *State) HousekeepWithin(quota Quota, now entry.Stamp) *entry.Body {
 	}
 	if floor := s.requests.dueFloor(now.Clock, quota); floor != 0 {
 		fx := effects{floor: floor}
+		return &entry.Body{Effects: fx.append(nil)}
+	}
+	if l, due := s.limits.Set().Due(s, now.Wall); due {
+		fx := effects{limits: []limit.Limit{l}}
 		return &entry.Body{Effects: fx.append(nil)}
 	}
 	if leased && s.clockIsDue(next, now) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
 
 // effects is what an entry does besides changing keys. It is stored as a list
@@ -24,6 +25,7 @@ type effects struct {
 	policy    *auth.Edit
 	tokens    []auth.TokenRecord
 	source    Source // zero if it stays
+	limits    []limit.Limit
 
 	policyChange *auth.Change
 	expires      bool // the leases that end have run out, and were not revoked
@@ -43,6 +45,7 @@ const (
 	tagSource
 	tagSight  = 14
 	tagAuthor = 15
+	tagLimit  = 24
 )
 
 const (
@@ -92,6 +95,9 @@ func (fx *effects) append(b []byte) []byte {
 	if fx.source.Cluster != 0 {
 		b = appendInt(appendInt(append(b, tagSource), int64(fx.source.Cluster)), fx.source.SwitchedAt)
 	}
+	for i := range fx.limits {
+		b = fx.limits[i].Append(append(b, tagLimit))
+	}
 	return b
 }
 
@@ -124,6 +130,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.tokens = auth.ReadTokenRecords(&r)
 		case tagSource:
 			fx.source = Source{r.Uvarint(), readInt(&r)}
+		case tagLimit:
+			fx.limits = append(fx.limits, limit.Read(&r))
 		default:
 			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
 		}
@@ -155,6 +163,9 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.source.Cluster != 0 {
 		s.source = fx.source
+	}
+	if len(fx.limits) > 0 {
+		s.limits = s.limits.With(fx.limits, s)
 	}
 }
 

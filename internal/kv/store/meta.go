@@ -42,7 +42,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 	}
 
 	// The rest is written as the effects that would bring it about.
-	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all(), source: s.source}
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all(), source: s.source, limits: s.limits.Set().All()}
 	for l := range s.Leases() {
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
 	}
@@ -112,9 +112,11 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 		s.bytes += keyValueBytes(kv)
 		s.resident += residentBytes(kv)
 		s.memory += memoryBytes(kv)
+		s.places += placeBytes(kv)
 		growth.add(nil, kv)
 	}
 	s.keys = newKeyTable(keys, s.resident)
+	s.limits = s.limits.Set().Counted(s)
 	s.leases.apply(nil, unknownGrant, growth)
 	return nil
 }

@@ -20,7 +20,8 @@ const (
 
 // A Quota bounds the live data. A zero field sets no bound.
 //
-// A store that has reached it is full, and refuses whatever would add to the bound that it has reached.
+// A store that has reached it is full, and refuses whatever would add to the bound that it has reached,
+// but for its reserve: see limits.go.
 // The write that fills it is let in whole, unless it is as large as the quota by
 // itself. So being full is a fact about the state: it needs no entry to raise or
 // clear it, and every node can tell.
@@ -143,10 +144,14 @@ func (q Quota) hasRoom(used, more usage) bool {
 // growth returns what changes would add to s.
 func (s *State) growth(changes []entry.KeyValue) (u usage) {
 	for old, current := range s.netChanges(changes) {
-		u.bytes += keyValueBytes(current) - keyValueBytes(old)
-		u.memory += memoryBytes(current) - memoryBytes(old)
+		more := growthOf(old, current)
+		u = usage{u.bytes + more.bytes, u.memory + more.memory}
 	}
 	return u
+}
+
+func growthOf(old, current *entry.KeyValue) usage {
+	return usage{keyValueBytes(current) - keyValueBytes(old), memoryBytes(current) - memoryBytes(old)}
 }
 
 // netChanges yields each changed key as it is in s and as the last of its changes

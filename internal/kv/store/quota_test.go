@@ -42,7 +42,7 @@ func TestAFullStoreRefusesOnlyWhatWouldMakeItLarger(t *testing.T) {
 		{"a new key", sized("c", 1), NoSpace, true},
 		{"a larger value", sized("b", 601), NoSpace, true},
 		{"a value of the same size", sized("b", 600), Accepted, true},
-		{"another lease", grant(2, 60), NoSpace, true},
+		{"another lease, from the reserve", grant(2, 60), Accepted, true},
 		{"a renewal", renew(1), Accepted, true},
 		{"a compare that fails", swap([]byte("a"), 99, make([]byte, 900)), Accepted, true},
 		{"shrinking one key twice to pay for another", together(sized("b", 1), sized("b", 1), sized("c", 900)), NoSpace, true},

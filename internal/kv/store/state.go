@@ -1,5 +1,5 @@
 // Package store is the replicated state: keys and their revisions, key leases,
-// the compaction point, the requests that are remembered by id, and the users.
+// the compaction point, the requests that are remembered by id, the users and the limits.
 //
 // A write has three steps. The leader turns a Command into a Verdict and the
 // body of an entry (Decide). Every node applies the entry (Apply). The node that
@@ -20,6 +20,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
 
 // A View is the keys at one revision. Only a view of the past can fail.
@@ -42,6 +43,8 @@ type State struct {
 	bytes      int64 // of the keys and values
 	resident   int64 // the same, without the large values
 	memory     int64 // what the keys count as against Quota.MemoryBytes
+	places     int64 // the placeBytes of all
+	limits     *limit.Table
 	leases     leaseTable
 	requests   requestTable
 	vacancies  vacancyTable
@@ -191,6 +194,8 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		s.bytes += keyValueBytes(current) - keyValueBytes(old)
 		s.resident += residentBytes(current) - residentBytes(old)
 		s.memory += memoryBytes(current) - memoryBytes(old)
+		s.places += placeBytes(current) - placeBytes(old)
+		s.limits = s.limits.Changed(old, current)
 		if len(growth) == 0 && old != nil && old.Lease != 0 && current == nil {
 			growth[old.Lease] = leaseChange{moves: make([]keyMove, 0, len(edits))} // it may be a whole lease's keys
 		}

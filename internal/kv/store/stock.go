@@ -50,6 +50,6 @@ func (k *Stock) DropStates() { k.states, k.last, k.alike = nil, nil, 0 }
 func (s *State) keepsAliveTheSameAs(t *State) bool {
 	a, b := &s.requests, &t.requests
 	return s.keys.versions.generation == t.keys.versions.generation && s.keys.order == t.keys.order &&
-		s.leases == t.leases && s.policy == t.policy && s.tokens == t.tokens &&
+		s.leases == t.leases && s.policy == t.policy && s.tokens == t.tokens && s.limits.Set() == t.limits.Set() &&
 		a.floor == b.floor && a.open.segment == b.open.segment && a.budgets == b.budgets
 }

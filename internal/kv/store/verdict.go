@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
 
 // The ways in which a proposal ends without a Verdict.
@@ -104,7 +105,9 @@ type Result struct {
 	// of nothing from a grant or a compaction. It is set only for a request with an id.
 	NoOp    bool
 	Refusal Refusal
-	// Leases is only for those two, and answers for each key lease in the command's order.
+	// Limit, unless it is 0, is the cause of a NoSpace. It is not remembered.
+	Limit limit.Ref
+	// Leases is only for KindClock and KindRenew, and answers for each key lease in the command's order.
 	// They have no id and are never remembered, so Append leaves it out.
 	Leases []LeaseResult
 }
@@ -166,18 +169,22 @@ const (
 	verdictHasRefusal
 	verdictHasClock
 	verdictHasSight // only in a store's meta
+	verdictHasLimit
 )
 
 // Append appends v's encoding.
 func (v Result) Append(b []byte) []byte {
 	flags := flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(v.NoOp, verdictNoOp) |
-		flag(v.Refusal != Accepted, verdictHasRefusal) | flag(v.Clock != 0, verdictHasClock)
+		flag(v.Refusal != Accepted, verdictHasRefusal) | flag(v.Clock != 0, verdictHasClock) | flag(v.Limit != 0, verdictHasLimit)
 	b = appendInt(append(b, flags), v.Revision)
 	if v.Refusal != Accepted {
 		b = append(b, byte(v.Refusal))
 	}
 	if v.Clock != 0 {
 		b = appendInt(b, v.Clock)
+	}
+	if v.Limit != 0 {
+		b = appendInt(b, int64(v.Limit))
 	}
 	return b
 }
@@ -196,6 +203,9 @@ func ReadResult(r *codec.Reader) Result {
 	}
 	if flags&verdictHasClock != 0 {
 		v.Clock = readInt(r)
+	}
+	if flags&verdictHasLimit != 0 {
+		v.Limit = limit.Ref(readInt(r))
 	}
 	if v.Refusal >= refusalEnd {
 		r.Fail("unknown refusal")

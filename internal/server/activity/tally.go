@@ -128,13 +128,3 @@ func nameOf(r entry.KeyRange) (name []byte, single bool) {
 	}
 	return r.Start[:n], false
 }
-
-// PrefixRange returns the keys that begin with prefix.
-func PrefixRange(prefix []byte) entry.KeyRange {
-	for n := len(prefix) - 1; n >= 0; n-- {
-		if prefix[n] < 0xff {
-			return entry.KeyRange{Start: prefix, End: append(slices.Clone(prefix[:n]), prefix[n]+1)}
-		}
-	}
-	return entry.KeyRange{Start: prefix}
-}

@@ -86,10 +86,10 @@ func (t *Tally) Rank(r TopRequest, v Viewer) Top {
 		clear(t.Addresses)
 		maps.DeleteFunc(t.Users, func(name string, _ *Load) bool { return name != v.User })
 	}
-	maps.DeleteFunc(t.Prefixes, func(name string, _ *Load) bool { return !v.MayRead(PrefixRange([]byte(name))) })
+	maps.DeleteFunc(t.Prefixes, func(name string, _ *Load) bool { return !v.MayRead(entry.PrefixRange([]byte(name))) })
 	maps.DeleteFunc(t.Keys, func(name string, _ *Load) bool {
 		if len(name) == nameBytesMax { // it stands for every key that begins so
-			return !v.MayRead(PrefixRange([]byte(name)))
+			return !v.MayRead(entry.PrefixRange([]byte(name)))
 		}
 		return !v.MayRead(entry.RangeOf([]byte(name), nil))
 	})

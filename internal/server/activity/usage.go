@@ -68,7 +68,7 @@ type census struct {
 // MeasureUsage answers a valid request. It reads no value, and fails only if ctx ends.
 func MeasureUsage(ctx context.Context, state *store.State, r UsageRequest) (Usage, error) {
 	c, counted := census{UsageRequest: r, open: []folder{{name: r.Prefix}}}, 0
-	_ = state.Ascend(PrefixRange(r.Prefix), func(kv *entry.KeyValue) bool { // a State cannot fail
+	_ = state.Ascend(entry.PrefixRange(r.Prefix), func(kv *entry.KeyValue) bool { // a State cannot fail
 		c.count(kv)
 		if counted++; counted%keysPerTurn != 0 {
 			return true

@@ -129,7 +129,7 @@ func (o *Options) admitsWithoutCertificate(overLoopback bool) bool {
 
 // usage counts the keys of a linearizable state, or of this node's newest if no leader answers at once.
 func (o operatorService) usage(ctx context.Context, r activity.UsageRequest) (u activity.Usage, err error) {
-	keys := activity.PrefixRange(r.Prefix)
+	keys := entry.PrefixRange(r.Prefix)
 	may := func(s *store.State, c auth.Caller) auth.Refusal { return s.Policy().May(c, auth.Read, keys) }
 	stale := o.syncWithin(ctx, usageSyncTimeout) != nil
 	if _, _, err := o.authorize(ctx, may); err != nil { // before it takes a turn
