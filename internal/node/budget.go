@@ -76,6 +76,7 @@ func (c *Config) splitMemory() {
 	// The backlog and the recent records are the same records, so only the larger
 	// counts. Views of the past may keep as much again as the recent ones.
 	// Unless the operator has chosen their size, few of them outlast the load that wrote them.
+	p.LaggardBytes = cmp.Or(p.RecentBytes, max(p.BacklogBytes, share(16, 512*mib)))
 	p.OldBytes = cmp.Or(p.RecentBytes, share(16, 64*mib))
 	p.RecentBytes = cmp.Or(p.RecentBytes, share(16, 512*mib))
 	c.budget.indexBytes = share(32, math.MaxInt64)

@@ -22,6 +22,13 @@ func (p *plan) drawLights(d dice) {
 	}
 }
 
+// drawLaggardBytes has the logs kept for slow followers in two runs of three.
+func (p *plan) drawLaggardBytes(d dice) {
+	if p.config.LaggardBytes = pick[int64](d, 0, 32<<10, 1<<20); p.memoryBytes > 0 {
+		p.memoryBytes += p.config.LaggardBytes
+	}
+}
+
 // candidateZones returns the zone of each node that may come to vote.
 func (p *plan) candidateZones() (zones []string) {
 	for i, zone := range p.zones[:p.nodeCount] {

@@ -15,6 +15,7 @@ func runLightSeed(seed uint64, trace io.Writer) (*world, error) {
 	p.drawValues(d)
 	p.drawOutages(d)
 	p.drawLights(d)
+	p.drawLaggardBytes(d.fork("laggards"))
 	p.checkpoints = d.chance(0.3)
 	w := newWorld(p, d, trace)
 	w.messages = *messages

@@ -178,3 +178,14 @@ func (r Record) Size() int64 {
 	}
 	return int64(size) + r.ReplacedBytes()
 }
+
+// MemoryBytes estimates what r itself keeps alive: its values as they are stored, and no large one that it replaced.
+func (r Record) MemoryBytes() int64 {
+	bytes := OverheadBytes + len(r.encoded) + len(r.Changes)*versionOverheadBytes
+	for _, previous := range r.Previous {
+		if previous != nil {
+			bytes += versionOverheadBytes + len(previous.Key) + len(previous.Value.bytes)
+		}
+	}
+	return int64(bytes)
+}

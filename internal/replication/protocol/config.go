@@ -60,6 +60,8 @@ type Config struct {
 	// RecentBytes bounds the log in memory, counted in the same way, unless the
 	// backlog is larger. A follower that is further behind catches up from the bucket.
 	RecentBytes int64
+	// LaggardBytes is the memory up to which the log is kept beyond that, for a follower that lags. See laggards.go.
+	LaggardBytes int64
 	// OldBytes, unless it is 0, takes the place of RecentBytes for entries that are older than RecentTime.
 	OldBytes   int64
 	RecentTime time.Duration

@@ -11,13 +11,14 @@ import (
 // A log is the newest entries, in memory. It always reaches back to the flushed
 // tip, or else ends before it.
 //
-// It keeps two running sums. Offsets count the entries' own bytes, which is what
+// It keeps three running sums. Offsets count the entries' own bytes, which is what
 // a peer or the disk is sent. Sizes count entry.Record's Size, which is what they
-// hold in memory and put in the bucket. For a deletion that is vastly more.
+// take on their way to the bucket. For a deletion that is vastly more. Memory counts what they hold while they only wait.
 type log struct {
 	base       entry.Position // what the first item follows
 	baseOffset int64
 	baseSize   int64
+	baseMemory int64
 	items      deque.Deque[logItem]
 }
 
@@ -26,6 +27,7 @@ type logItem struct {
 	at     MonoTime // when it was appended
 	offset int64    // the bytes of all entries up to and including it
 	size   int64    // the size of all records up to and including it
+	memory int64    // and their MemoryBytes
 }
 
 func (l *log) last() entry.Position { return l.position(l.lastIndex()) }
@@ -59,6 +61,16 @@ func (l *log) size(index entry.Index) int64 {
 	}
 	return l.item(index).size
 }
+
+func (l *log) memory(index entry.Index) int64 {
+	if index <= l.base.Index {
+		return l.baseMemory
+	}
+	return l.item(index).memory
+}
+
+// memoryAfter returns what the records after index hold.
+func (l *log) memoryAfter(index entry.Index) int64 { return l.memory(l.lastIndex()) - l.memory(index) }
 
 // sizeAfter returns the size of the records in memory after index.
 func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.lastIndex()) - l.size(index) }
@@ -110,17 +122,17 @@ func (l *log) append(r entry.Record, now MonoTime) {
 		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
 	}
 	offset := l.offset(last.Index) + int64(len(r.Bytes())) + entry.OverheadBytes
-	l.items.Push(logItem{r, now, offset, l.size(last.Index) + r.Size()})
+	l.items.Push(logItem{r, now, offset, l.size(last.Index) + r.Size(), l.memory(last.Index) + r.MemoryBytes()})
 }
 
 // restage gives each entry the record that stage makes of it.
 func (l *log) restage(stage func(*entry.Entry) entry.Record) {
-	size := l.baseSize
+	size, memory := l.baseSize, l.baseMemory
 	for i := range l.items.Len() {
 		item := l.items.At(i)
 		item.Record = stage(item.Entry)
-		size += item.Size()
-		item.size = size
+		size, memory = size+item.Size(), memory+item.MemoryBytes()
+		item.size, item.memory = size, memory
 	}
 }
 
@@ -133,7 +145,7 @@ func (l *log) trimTo(size int64, limit entry.Index) {
 		base++
 	}
 	dropped := int(base - l.base.Index)
-	l.base, l.baseOffset, l.baseSize = l.position(base), l.offset(base), l.size(base)
+	l.base, l.baseOffset, l.baseSize, l.baseMemory = l.position(base), l.offset(base), l.size(base), l.memory(base)
 	l.items.DropFront(dropped)
 }
 

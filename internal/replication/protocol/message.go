@@ -24,6 +24,7 @@ type Append struct {
 	// Spilled is the last entry in the leader's spill, or 0.
 	Spilled   entry.Index
 	Committed entry.Index
+	KeepAfter entry.Index // a follower that lags goes on from there, or it is 0
 	Probe     uint64
 	Head      *head.Version // the leader's newest, if the follower may lack it
 
