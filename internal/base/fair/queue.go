@@ -128,28 +128,6 @@ func (q *Queue[T]) Pop(limit Limit, crowded bool) (item T, _ *Share[T]) {
 	return item, nil
 }
 
-// Foresee visits up to n requests that are likely to be served soon after the one that Pop has just taken from a member's line.
-// They are those at the same end of that line, and then the first of other lines.
-func (q *Queue[T]) Foresee(member *Share[T], n int, visit func(*T)) {
-	items := member.line.Items
-	if own := min(n, len(items)); member.line.tookNewest {
-		items = items[len(items)-own:]
-	} else {
-		items = items[:own]
-	}
-	for i := range items {
-		visit(&items[i].item)
-	}
-	n -= len(items)
-	for _, group := range q.root.turns[:min(n, len(q.root.turns))] {
-		for _, other := range group.turns[:min(n, len(group.turns))] {
-			if n--; other.waiting > 0 {
-				visit(&other.line.Items[0].item)
-			}
-		}
-	}
-}
-
 // Skip is Push and Pop for a request that nobody is ahead of. Its caller must then Hold something, unless it gets nil.
 func (q *Queue[T]) Skip(c Caller, limit Limit) *Share[T] {
 	member := q.shareOf(c)

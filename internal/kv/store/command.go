@@ -50,7 +50,7 @@ const (
 // changed since, its compares fail. One without compares is refused as Overtaken, which leaves its id for another try.
 type Command struct {
 	Kind     Kind
-	Txn      *pb.TxnRequest
+	Txn      *pb.TxnRequest // is nil if the command is folded: see folded.go
 	Revision int64
 	Lease    int64
 	TTL      int64 // seconds
@@ -66,6 +66,7 @@ type Command struct {
 	// plainBytes is 0 unless Txn's values are packed (see packed.go), and is then what TxnBytes was before.
 	plainBytes int
 	stale      bool // Txn's compares are known to fail: see stale.go
+	fold       fold
 }
 
 // A Renewal is one caller's part of a KindRenew.
@@ -187,7 +188,11 @@ func DecodeCommand(b []byte) (Command, error) {
 	}
 	switch {
 	case c.Kind == KindTxn:
-		decoded, ok := decodeAnyTxn(r.Take(r.Len()))
+		encoded := r.Take(r.Len())
+		if folded, ok := foldTxn(encoded); ok && b[0] == byte(KindTxn) {
+			return folded, nil
+		}
+		decoded, ok := decodeAnyTxn(encoded)
 		if c.Txn, c.encoded = decoded.Txn, decoded.encoded; !ok {
 			r.Fail("bad transaction")
 		} else if c.isPacked() && !c.packedValuesAreSound() {
@@ -258,6 +263,7 @@ const digestPrivate Digest = 1
 
 // Digest returns the same for every copy of a request, whichever node made c of it.
 func (c Command) Digest(private bool) Digest {
+	c.Txn = c.Transaction()
 	c.Margin, c.encoded = 0, nil // two encoders may make different bytes of one transaction
 	if c.Kind == KindTxn {
 		c.Revision = 0

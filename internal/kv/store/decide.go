@@ -64,7 +64,7 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Result, *entry.Body) {
 // must, or a first copy that arrived after it could contradict its answer.
 func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now entry.Stamp) (Result, *entry.Body) {
 	var fx effects
-	if !p.Command.Idempotent() {
+	if operands.unfolder.Unfold(&p.Command); !p.Command.Idempotent() {
 		fx.id = p.ID
 	}
 	identified := !fx.id.IsZero()

@@ -23,7 +23,15 @@ const (
 
 // DecodeTxn returns the command for an encoded TxnRequest, which it keeps. It gives up on
 // one with more than opsMax compares and operations, and on any that is malformed or odd.
+// The command may be folded.
 func DecodeTxn(encoded []byte, opsMax int) (_ Command, ok bool) {
+	if c, ok := foldTxn(encoded); ok && opsMax >= 1+int(flag(c.fold.compares, 1)+flag(c.fold.reads, 1)) {
+		return c, true
+	}
+	return decodeWhole(encoded, opsMax)
+}
+
+func decodeWhole(encoded []byte, opsMax int) (_ Command, ok bool) {
 	d := txnDecoder{opsLeft: opsMax}
 	txn := d.txn(encoded, 0)
 	return Command{Kind: KindTxn, Txn: txn, encoded: encoded}, !d.failed
@@ -49,9 +57,9 @@ func DecodeRange(encoded []byte, r *pb.RangeRequest) (ok bool) {
 	return !d.failed
 }
 
-// decodeAnyTxn is DecodeTxn that gives up only on what is malformed.
+// decodeAnyTxn is DecodeTxn that gives up only on what is malformed, and does not fold.
 func decodeAnyTxn(encoded []byte) (Command, bool) {
-	c, ok := DecodeTxn(encoded, len(encoded))
+	c, ok := decodeWhole(encoded, len(encoded))
 	if !ok {
 		c.Txn = new(pb.TxnRequest)
 		ok = proto.Unmarshal(encoded, c.Txn) == nil
@@ -83,8 +91,14 @@ func (d *txnDecoder) next(message *[]byte, f *field) bool {
 	if len(b) == 0 || d.failed {
 		return false
 	}
-	tag, n := protowire.ConsumeVarint(b)
-	value, m := protowire.ConsumeVarint(b[max(n, 0):])
+	var tag, value uint64
+	n, m := 1, 1
+	if len(b) >= 2 && b[0]|b[1] < 0x80 {
+		tag, value = uint64(b[0]), uint64(b[1])
+	} else {
+		tag, n = protowire.ConsumeVarint(b)
+		value, m = protowire.ConsumeVarint(b[max(n, 0):])
+	}
 	if d.failed = n < 0 || m < 0 || tag&7 == isBytes && value > uint64(len(b)-n-m); d.failed {
 		return false
 	}
@@ -96,12 +110,15 @@ func (d *txnDecoder) next(message *[]byte, f *field) bool {
 	return true
 }
 
+// A wholeTxn is a TxnRequest with room for its usual lists.
+type wholeTxn struct {
+	pb.TxnRequest
+	compare          [1]*pb.Compare
+	success, failure [1]*pb.RequestOp
+}
+
 func (d *txnDecoder) txn(b []byte, depth int) *pb.TxnRequest {
-	x := new(struct {
-		pb.TxnRequest
-		compare          [1]*pb.Compare
-		success, failure [1]*pb.RequestOp
-	})
+	x := new(wholeTxn)
 	x.Compare, x.Success, x.Failure = x.compare[:0], x.success[:0], x.failure[:0]
 	for f := (field{}); d.next(&b, &f); {
 		if d.opsLeft--; d.opsLeft < 0 || depth > nestingMax {

@@ -43,14 +43,14 @@ func TestWhatAnEncoderMakesIsDecodedWithoutProtobuf(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		txn, put, deletion, read, gotRead := new(pb.TxnRequest), new(pb.PutRequest), new(pb.DeleteRangeRequest), new(pb.RangeRequest), new(pb.RangeRequest)
-		if c, ok := DecodeTxn(randomEncoding(rng, txn), 1<<20); !ok || !proto.Equal(c.Txn, txn) {
-			t.Fatalf("%v decodes as %v, %v", txn, c.Txn, ok)
+		if c, ok := DecodeTxn(randomEncoding(rng, txn), 1<<20); !ok || !proto.Equal(c.Transaction(), txn) {
+			t.Fatalf("%v decodes as %v, %v", txn, c.Transaction(), ok)
 		}
-		if c, ok := DecodePut(randomEncoding(rng, put)); !ok || !proto.Equal(c.Txn, Put(put).Txn) {
-			t.Fatalf("%v decodes as %v, %v", put, c.Txn, ok)
+		if c, ok := DecodePut(randomEncoding(rng, put)); !ok || !proto.Equal(c.Transaction(), Put(put).Txn) {
+			t.Fatalf("%v decodes as %v, %v", put, c.Transaction(), ok)
 		}
-		if c, ok := DecodeDeleteRange(randomEncoding(rng, deletion)); !ok || !proto.Equal(c.Txn, DeleteRange(deletion).Txn) {
-			t.Fatalf("%v decodes as %v, %v", deletion, c.Txn, ok)
+		if c, ok := DecodeDeleteRange(randomEncoding(rng, deletion)); !ok || !proto.Equal(c.Transaction(), DeleteRange(deletion).Txn) {
+			t.Fatalf("%v decodes as %v, %v", deletion, c.Transaction(), ok)
 		}
 		if !DecodeRange(randomEncoding(rng, read), gotRead) || !proto.Equal(gotRead, read) {
 			t.Fatalf("%v decodes as %v", read, gotRead)
@@ -74,6 +74,7 @@ func FuzzATransactionDecodesAsProtobufWould(f *testing.F) {
 		f.Add(randomEncoding(rand.New(rand.NewPCG(seed, 0)), new(pb.TxnRequest)))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
+		checkFolding(t, new(Unfolder), b)
 		var want pb.TxnRequest
 		got, ok := decodeAnyTxn(b)
 		if err := proto.Unmarshal(b, &want); ok != (err == nil) || ok && !proto.Equal(got.Txn, &want) {

@@ -11,7 +11,7 @@ import (
 func (s *State) Exceeds(c *Command, keys int) bool {
 	switch c.Kind {
 	case KindTxn:
-		return s.keysLeft(c.Txn, keys) < 0
+		return !c.IsFolded() && s.keysLeft(c.Txn, keys) < 0
 	case KindImport:
 		items, _ := c.Import.weigh()
 		return items > keys

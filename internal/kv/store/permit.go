@@ -19,7 +19,7 @@ func (s *State) Authorize(caller auth.Caller, c *Command) auth.Refusal {
 	}
 	switch c.Kind {
 	case KindTxn:
-		return s.authorizeTxn(caller, c.Txn, map[int64]bool{})
+		return s.authorizeTxn(caller, c.Transaction(), map[int64]bool{})
 	case KindGrant, KindFence:
 		return s.requireUser(caller)
 	case KindRevoke:

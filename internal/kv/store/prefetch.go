@@ -36,8 +36,11 @@ func (f *Prefetcher) Proposals(proposals []*Proposal) {
 	for batch := range slices.Chunk(proposals, prefetchBatch) {
 		warmRequests(batch)
 		for _, p := range batch {
-			f.nonce(p.ID.Nonce)
-			f.txn(p.Command.Txn)
+			if f.nonce(p.ID.Nonce); p.Command.IsFolded() {
+				f.key(p.Command.fold.key.in(p.Command.encoded))
+			} else {
+				f.txn(p.Command.Txn)
+			}
 		}
 	}
 }
@@ -52,9 +55,18 @@ func warmRequests(batch []*Proposal) {
 		puts      [prefetchBatch]*pb.PutRequest
 		sum       byte
 	)
-	for i, p := range batch {
-		txns[i], sum = p.Command.Txn, sum+p.ID.Nonce[0]+byte(len(p.Command.Tokens)+len(p.Caller.Name))
+	for _, p := range batch {
+		sum += p.ID.Nonce[0] + byte(p.Command.Kind) + byte(len(p.Command.Tokens)+len(p.Caller.Name)+len(p.Command.encoded))
 	}
+	whole := 0
+	for _, p := range batch {
+		if p.Command.IsFolded() {
+			sum += warmBytes(p.Command.encoded)
+		} else {
+			txns[whole], whole = p.Command.Txn, whole+1
+		}
+	}
+	batch = batch[:whole]
 	for i, txn := range txns[:len(batch)] {
 		if len(txn.GetCompare()) > 0 {
 			compares[i] = txn.Compare[0]

@@ -26,11 +26,11 @@ func sightOf(p *Proposal, v Result) sight {
 	if c.Kind == KindGrant && c.Lease == p.SpareLease {
 		return sightOfSpare(c.Lease)
 	}
-	if c.Kind != KindTxn || v.Refusal != Accepted || p.NoClientID || ShowsNoValues(c.Txn, v) {
+	if c.Kind != KindTxn || v.Refusal != Accepted || p.NoClientID || ShowsNoValues(c.Transaction(), v) {
 		return sight{}
 	}
 	b := appendInt(append(make([]byte, 0, 256), p.ID.Nonce[:]...), v.Revision)
-	sum := sha256.Sum256(appendShown(b, branch(c.Txn, v.Succeeded)))
+	sum := sha256.Sum256(appendShown(b, branch(c.Transaction(), v.Succeeded)))
 	return sight(sum[:len(sight{})])
 }
 

@@ -12,13 +12,13 @@ import (
 // WithoutStaleValues returns a command that decides as c does, without the values of its success branch, if a
 // committed state shows that its compares can never hold. The leader then takes that for granted.
 func (c Command) WithoutStaleValues(committed *State) Command {
-	if c.Kind != KindTxn || c.isPacked() || !slices.ContainsFunc(c.Txn.Compare, committed.rulesOut) {
+	if c.Kind != KindTxn || c.isPacked() || !slices.ContainsFunc(c.Txn.GetCompare(), committed.rulesOut) {
 		return c
 	}
 	// The puts stay, since the leader checks the caller's right to make them.
 	drop, keep := func(b, _ []byte) []byte { return b }, func(b, value []byte) []byte { return append(b, value...) }
 	if bare, ok := decodeAnyTxn(txnRewriter{drop, keep}.appendTxn(nil, c.txnEncoding())); ok {
-		c.Txn, c.encoded, c.stale = bare.Txn, bare.encoded, true
+		c.Txn, c.encoded, c.stale, c.fold = bare.Txn, bare.encoded, true, fold{}
 	}
 	return c
 }

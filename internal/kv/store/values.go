@@ -58,6 +58,7 @@ type Operands struct {
 
 	// decision is the memory of the last decision, which saves allocating it for each.
 	decision decision
+	unfolder Unfolder
 
 	known    map[entry.ValueID]operand
 	bytes    int64 // of those that the decision has used
@@ -78,8 +79,10 @@ type decision struct {
 	effects [64]byte
 }
 
-// Reset lets go of all but Find.
-func (o *Operands) Reset() { *o = Operands{Find: o.Find} }
+// Reset lets go of all that is large.
+func (o *Operands) Reset() {
+	o.Loaded, o.Ranges, o.Needed, o.known, o.decision = nil, RangesUnknown, nil, nil, decision{}
+}
 
 // begin readies o for a decision.
 func (o *Operands) begin() {

@@ -67,8 +67,9 @@ type arrival struct {
 	at    protocol.MonoTime
 	since protocol.MonoTime // when its sender took it in
 
-	prefetched, wasScanned bool
-	ranges                 store.Ranges // in the newest state
+	cost       int64 // of its turn
+	wasScanned bool
+	ranges     store.Ranges // in the newest state
 }
 
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.

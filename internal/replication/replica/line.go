@@ -14,6 +14,8 @@ const (
 	// stepBudget bounds the time that a step spends on writes that wait, and so how
 	// long they can hold up an acknowledgement, a heartbeat or a read.
 	stepBudget = time.Millisecond
+	// A run of writes ends once it has this cost, which is a tenth of a stint.
+	runCostMax = 96
 	// waitingMax bounds those writes, to over a second of a leader's work. A caller that then has its share is turned away.
 	waitingMax = 1 << 18
 	// While the backlog is full, a caller may take one part in spareShare of what is left of its spare room, and one write an eighth of that.
@@ -69,11 +71,10 @@ func (a *arrival) caller() fair.Caller {
 }
 
 func (a *arrival) joins(queue *fair.Queue[arrival]) {
-	cost := a.Proposal.Claim.Cost
-	if cost == 0 {
-		cost = 1 + int64(a.Proposal.Command.Size()/fair.BytesPerCost)
+	if a.cost = a.Proposal.Claim.Cost; a.cost == 0 {
+		a.cost = 1 + int64(a.Proposal.Command.Size()/fair.BytesPerCost)
 	}
-	queue.Push(a.caller(), cost, *a)
+	queue.Push(a.caller(), a.cost, *a)
 }
 
 // decideWaiting works through the line for one stint.
@@ -94,15 +95,30 @@ func (r *Replica) decideWaiting() {
 			r.unpark(p)
 			r.decide(p.arrival, r.withSuccessors(p))
 		default:
-			if a, share := r.waiting.Pop(fair.Unlimited, crowded); share != nil {
-				if !a.prefetched {
-					r.prefetchWaiting(a.Proposal, share)
-				}
-				r.decideInTime(a)
-			}
+			r.decideRun(crowded)
 		}
 		if !r.mayDecide() || r.env.Elapsed() >= end {
 			return
+		}
+	}
+}
+
+// decideRun decides the next few writes, after looking their keys up together.
+func (r *Replica) decideRun(crowded bool) {
+	run := make([]arrival, 0, prefetchWrites)
+	for cost := int64(0); len(run) < prefetchWrites && cost < runCostMax; {
+		a, share := r.waiting.Pop(fair.Unlimited, crowded)
+		if share == nil {
+			break
+		}
+		run, cost = append(run, a), cost+a.cost
+	}
+	r.prefetchRun(run)
+	for i := range run {
+		if i > 0 && (r.computing || r.Route().Queueing) {
+			run[i].joins(&r.waiting)
+		} else {
+			r.decideInTime(run[i])
 		}
 	}
 }

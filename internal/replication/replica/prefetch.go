@@ -4,7 +4,6 @@ import (
 	"iter"
 	"runtime"
 
-	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -12,18 +11,16 @@ import (
 // prefetchWrites is how many writes are looked up together.
 const prefetchWrites = 32
 
-// prefetchWaiting has the keys of a write that has just left its caller's line brought into the cache, with those of the writes that
-// are likely to follow. A node that has just started has no state, yet may get writes that were meant for its last process.
-func (r *Replica) prefetchWaiting(first *store.Proposal, share *fair.Share[arrival]) {
+// prefetchRun has the keys of writes brought into the cache. A node that has just started has no
+// state, yet may get writes that were meant for its last process.
+func (r *Replica) prefetchRun(run []arrival) {
 	if r.newest() == nil {
 		return
 	}
-	proposals := append(make([]*store.Proposal, 0, prefetchWrites), first)
-	r.waiting.Foresee(share, prefetchWrites-1, func(a *arrival) {
-		if !a.prefetched {
-			a.prefetched, proposals = true, append(proposals, a.Proposal)
-		}
-	})
+	proposals := make([]*store.Proposal, 0, prefetchWrites)
+	for i := range run {
+		proposals = append(proposals, run[i].Proposal)
+	}
 	prefetcher := r.newest().Prefetcher()
 	prefetcher.Proposals(proposals)
 	prefetcher.Flush()

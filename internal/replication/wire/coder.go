@@ -144,14 +144,19 @@ func (c *coder) settings(s *head.Settings) {
 }
 
 func (c *coder) proposal(p **store.Proposal) {
-	if !c.present(*p != nil) {
-		return
-	}
-	if c.decoding {
-		proposal, err := store.DecodeProposal(c.in.Take(c.in.Len()))
+	switch {
+	case !c.present(*p != nil):
+		if c.decoding {
+			*p = nil
+		}
+	case c.decoding:
+		if *p == nil {
+			*p = new(store.Proposal)
+		}
+		var err error
+		**p, err = store.DecodeProposal(c.in.Take(c.in.Len()))
 		c.check(err)
-		*p = &proposal
-	} else {
+	default:
 		c.out = (*p).Append(c.out)
 	}
 }

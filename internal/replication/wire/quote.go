@@ -67,7 +67,7 @@ func (f *ValueFinder) Find(frame []byte) (subject uint64, values []parcel.Part) 
 
 func (f *ValueFinder) findInRequest(frame []byte) []parcel.Part {
 	c := coder{decoding: true, in: codec.NewReader(frame)}
-	if c.in.Byte() != requestType {
+	if c.in.Byte() != requestKind {
 		return nil
 	}
 	if c.requestHeader(new(replica.Request)); !c.present(true) {
@@ -82,5 +82,3 @@ func (f *ValueFinder) findInRequest(frame []byte) []parcel.Part {
 	}
 	return f.values
 }
-
-var requestType = Encode(new(replica.Request))[0][0]

@@ -108,7 +108,7 @@ func (s *Server) costOfWrite(command *store.Command) (units int64, cheap bool) {
 	default: // renewals have had their turn, and only root or the node itself asks for the rest
 		return 0, false
 	}
-	c := s.costOf(s.history.Current(), command.Txn)
+	c := s.costOf(s.history.Current(), command.Transaction())
 	units = int64(max(c.ops, 1) + (c.bytes+min(c.kept, store.KeptBytesMax))/fair.BytesPerCost + c.compared/keysPerUnit)
 	return units, units <= cheapMax && c.ops <= cheapOpsMax
 }

@@ -324,7 +324,7 @@ func (s *Server) checkWritingTxn(ctx context.Context, c *store.Command, ops int)
 
 // txnResponse answers a transaction that can write, given what carrying it out has returned.
 func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err error) (*pb.TxnResponse, error) {
-	r := w.Command.Txn
+	r := w.Command.Transaction()
 	refused := err != nil
 	if refused {
 		// A caller that has lost its rights since the write may still learn what that did.
@@ -338,7 +338,7 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	}
 	var response *pb.TxnResponse
 	if !refused {
-		if response, err = s.awaitTurnToLose(ctx, w, v); response != nil || err != nil {
+		if response, err = s.awaitTurnToLose(ctx, w, r, v); response != nil || err != nil {
 			return response, err
 		}
 		response, err = s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {

@@ -41,11 +41,11 @@ func (s *Server) modRevision(key []byte) int64 {
 //
 // One that has waited is answered from the present state, or it would only lose again. That is as if it had been decided now:
 // it has changed nothing, and a key never returns to an earlier revision.
-func (s *Server) awaitTurnToLose(ctx context.Context, w *write, v store.Result) (*pb.TxnResponse, error) {
+func (s *Server) awaitTurnToLose(ctx context.Context, w *write, r *pb.TxnRequest, v store.Result) (*pb.TxnResponse, error) {
 	if v.Succeeded || v.Wrote || w.Repeat || w.hadTurn {
 		return nil, nil
 	}
-	swap := swapOf(w.Command.Txn)
+	swap := swapOf(r)
 	if swap == nil || swap.GetModRevision() > v.Revision {
 		return nil, nil
 	}
@@ -62,7 +62,7 @@ func (s *Server) awaitTurnToLose(ctx context.Context, w *write, v store.Result) 
 		return nil, nil
 	}
 	v.Revision = state.Revision()
-	if response, err := s.answer(ctx, w.Command.Txn, v, state); err == nil {
+	if response, err := s.answer(ctx, r, v, state); err == nil {
 		return response, nil
 	}
 	return nil, nil

@@ -110,7 +110,7 @@ func (s *Server) usualWait(call *grpcserver.Call) time.Duration {
 const bucketCommitUsual = time.Second
 
 func (s *Server) meterCall(call *grpcserver.Call) {
-	ops := appendOperations(make([]operation, 0, 4), call.Subject)
+	ops := appendOperations(make([]operation, 0, 4), unfolded(call.Subject))
 	caller, main := s.callerOf(call), mainOperation(ops)
 	for i, op := range ops {
 		load := activity.Load{activity.Reads: 1}
@@ -134,7 +134,7 @@ func (s *Server) describe(call *grpcserver.Call, took time.Duration, err error) 
 		RequestBytes: call.ReceivedBytes, ResponseBytes: call.SentBytes, Took: took,
 		Queue: call.Waited(grpcserver.Queue), Quorum: call.Waited(grpcserver.Quorum), Bucket: call.Waited(grpcserver.Bucket), Sending: call.Waited(grpcserver.Sending),
 	}
-	ops := appendOperations(nil, call.Subject)
+	ops := appendOperations(nil, unfolded(call.Subject))
 	if keys := ops[mainOperation(ops)].keys; keys.Start != nil && !s.options.LogsNoNames {
 		c.Keys = activity.RangeText(keys)
 	}

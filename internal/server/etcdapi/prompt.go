@@ -31,13 +31,15 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 	now := time.Now()
 	trips := make([]*replica.Call, 0, len(calls))
 	var ready []*grpcserver.Call
-	for _, rpc := range calls {
+	stock := writeStocks.Get().(*writeStock)
+	for i, rpc := range calls {
+		stock.left = len(calls) - i
 		ctx := rpc.Hurried()
 		if deadline, ok := ctx.Deadline(); ok && deadline.Before(now) || s.leaderlessFor(ctx) != nil || s.admit(ctx, rpc.Method(), nil, nil) != nil {
 			continue
 		}
 		if rpc.Method() != pb.KV_Range_FullMethodName {
-			if w := s.beginWrite(ctx, rpc, now); w != nil && s.gate.Enter(&w.write.ticket, now) && !s.packAndStart(&w.trip) {
+			if w := s.beginWrite(ctx, rpc, now, stock); w != nil && s.gate.Enter(&w.write.ticket, now) && !s.packAndStart(&w.trip) {
 				trips = append(trips, &w.call)
 			}
 		} else if r := s.beginRead(rpc, now); r != nil && r.over.Load() {
@@ -46,7 +48,7 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 			trips = append(trips, &r.call)
 		}
 	}
-	if len(trips) > 0 {
+	if stock.release(); len(trips) > 0 {
 		s.startTrips(trips)
 	}
 	grpcserver.Resume(ready)
@@ -62,7 +64,7 @@ func (s *Server) finishSlowly(ctx context.Context, request any, half func(contex
 type promptWrite struct {
 	trip
 	server  *Server
-	request any
+	request any // a message, or its folded command
 	write   write
 	sent    store.Proposal // is the Backend's
 
@@ -71,13 +73,17 @@ type promptWrite struct {
 	failure error
 }
 
-func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time) *promptWrite {
-	w := &promptWrite{server: s, trip: trip{rpc: rpc, began: now}, write: write{began: now}}
-	if !w.prepare(ctx) || s.allow(ctx, &w.write) != nil {
+func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time, stock *writeStock) *promptWrite {
+	w := stock.write()
+	w.server, w.rpc, w.began, w.write.began = s, rpc, now, now
+	if !w.prepare(ctx, stock) || s.allow(ctx, &w.write) != nil {
 		return nil
 	}
-	rpc.Subject = w.request
 	cost, cheap := s.costOfWrite(&w.write.Command)
+	if w.write.Command.Fold() {
+		w.request = &w.write.Command
+	}
+	rpc.Subject = w.request
 	if !cheap {
 		return nil
 	}
@@ -95,7 +101,7 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 }
 
 // prepare decodes and checks the request, and reports whether that has made a proposal of it.
-func (w *promptWrite) prepare(ctx context.Context) bool {
+func (w *promptWrite) prepare(ctx context.Context, stock *writeStock) bool {
 	s, encoded := w.server, w.rpc.Request()
 	var (
 		c   store.Command
@@ -119,9 +125,9 @@ func (w *promptWrite) prepare(ctx context.Context) bool {
 	case pb.KV_DeleteRange_FullMethodName:
 		c, ok = store.DecodeDeleteRange(encoded)
 	default:
-		c, ok = store.DecodeTxn(bytes.Clone(encoded), cheapOpsMax)
+		c, ok = store.DecodeTxn(stock.keep(encoded), cheapOpsMax)
 	}
-	if ok && c.Kind == store.KindTxn {
+	if stock.Unfold(&c); ok && c.Kind == store.KindTxn {
 		ops, err := s.checkTxn(ctx, c.Txn)
 		w.request, ok = c.Txn, err == nil && requestid.Writes(c.Txn) && s.checkWritingTxn(ctx, &c, ops) == nil
 	}
@@ -151,7 +157,7 @@ func (w *promptWrite) outcome(ctx context.Context) (store.Result, error) {
 func (w *promptWrite) Finish(ctx context.Context) (any, error) {
 	switch {
 	case !grpcserver.InHurry(ctx):
-		return w.server.finishSlowly(ctx, w.request, w.respond)
+		return w.server.finishSlowly(ctx, unfolded(w.request), w.respond)
 	case w.ticket.Dropped():
 		if !w.write.Repeat && !w.server.writesHaveStopped() {
 			w.rpc.Refuse(overloaded(ctx))
@@ -171,6 +177,11 @@ func (w *promptWrite) respond(ctx context.Context) (any, error) {
 		return s.grantResponse(ctx, r, &w.write.Proposal, w.began, v, err)
 	case *pb.LeaseRevokeRequest:
 		return s.revokeResponse(v, err)
+	case *store.Command:
+		if err == nil && v.Succeeded && grpcserver.InHurry(ctx) {
+			w.verdict = v
+			return (*foldedSuccess)(w), nil
+		}
 	}
 	txn, err := s.txnResponse(ctx, &w.write, v, err)
 	switch w.rpc.Method() {

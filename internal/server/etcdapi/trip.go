@@ -61,7 +61,9 @@ func (s *Server) startAlone(t *trip) {
 		if t.proposal == nil {
 			t.err = s.backend.Sync(ctx)
 		} else {
-			t.call.Verdict, t.err = s.backend.Submit(ctx, *t.proposal)
+			p := *t.proposal
+			p.Command.Txn = p.Command.Transaction()
+			t.call.Verdict, t.err = s.backend.Submit(ctx, p)
 		}
 		close(ended)
 		s.resume([]*replica.Call{&t.call})

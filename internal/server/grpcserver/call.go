@@ -147,6 +147,9 @@ func (c *Call) run() {
 	c.conn.server.started.Add(1)
 	response, err := c.respond()
 	answered := c.conn.server.age()
+	if a, is := response.(Appender); is {
+		response = Encoded(a.AppendTo(nil))
+	}
 	if encoded, is := response.(Encoded); is && err == nil {
 		err = c.Write(encoded)
 	} else if response != nil && err == nil {

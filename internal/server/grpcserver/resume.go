@@ -77,6 +77,12 @@ func encodeResponses(calls []*Call) *buffer {
 			continue
 		}
 		call.response = response
+		if a, is := response.(Appender); is {
+			b = b.withRoom(appendedBytesMax)
+			longer := a.AppendTo(b.bytes)
+			b.bytes, call.responseBytes = longer, len(longer)-len(b.bytes)
+			continue
+		}
 		encoded, isEncoded := response.(Encoded)
 		size := len(encoded)
 		if !isEncoded {
