@@ -24,6 +24,7 @@ type fleet struct {
 	systems     []string
 	connections int
 	timeline    bool
+	leases      keyLeases
 }
 
 func fleetCommand() *cobra.Command {
@@ -33,6 +34,7 @@ func fleetCommand() *cobra.Command {
 	flags := cmd.Flags()
 	f.addFlags(flags)
 	f.addTimelineFlag(flags)
+	f.leases.addFlags(flags)
 	f.load.StockClient, flags.Lookup("stock-client").DefValue = false, "false"
 	flags.StringSliceVar(&f.systems, "systems", []string{system.Cairn}, "what to measure, in order; a name may be repeated")
 	flags.IntVar(&f.connections, "watch-connections", 0, "how many connections the watchers share (default 3,000 times --audience)")
@@ -54,7 +56,9 @@ func (f *fleet) run(ctx context.Context) error {
 		if err := f.withSystem(ctx, name, f.rate*f.duration.Seconds(), func(s *system.System) error {
 			return f.withGenerator(ctx, s.Endpoints, func(g *load.Generator, loading time.Duration) error {
 				log.Printf("  loaded in %.1f s", loading.Seconds())
-				return f.withTimeline(ctx, s, g, func() error { return f.measure(ctx, s, g) })
+				return f.leases.during(ctx, s.Endpoints, len(g.Fleet.Machines()), f.connections, func() error {
+					return f.withTimeline(ctx, s, g, func() error { return f.measure(ctx, s, g) })
+				})
 			})
 		}); err != nil {
 			return err

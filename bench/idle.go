@@ -74,7 +74,7 @@ func (f *idleFleet) measure(ctx context.Context, s *system.System) (err error) {
 func withIdleClients(ctx context.Context, endpoints []string, count int, work func() error) (err error) {
 	for left := count; left > 0; left -= clientsPerProcess {
 		log.Printf("  %d idle clients to connect", left)
-		stop, startErr := startIdleClients(ctx, endpoints, min(left, clientsPerProcess))
+		stop, startErr := startChild(ctx, "idle-clients", "--endpoints", strings.Join(endpoints, ","), "--count", fmt.Sprint(min(left, clientsPerProcess)))
 		if startErr != nil {
 			return startErr
 		}
@@ -83,13 +83,13 @@ func withIdleClients(ctx context.Context, endpoints []string, count int, work fu
 	return work()
 }
 
-// startIdleClients runs this program's idle-clients command, and returns once they all watch.
-func startIdleClients(ctx context.Context, endpoints []string, count int) (stop func() error, err error) {
+// startChild runs one of this program's hidden commands, and returns once that has printed a line. It ends with its standard input.
+func startChild(ctx context.Context, args ...string) (stop func() error, err error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, self, "idle-clients", "--endpoints", strings.Join(endpoints, ","), "--count", fmt.Sprint(count))
+	cmd := exec.CommandContext(ctx, self, args...)
 	cmd.Stderr = os.Stderr
 	input, err := cmd.StdinPipe()
 	if err != nil {

@@ -37,7 +37,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(loadCommand(), fleetCommand(), targetCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
+	root.AddCommand(loadCommand(), fleetCommand(), targetCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(), leaseHoldersCommand(),
 		heartbeatsCommand(), overloadCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), emptyCommand(), plotCommand(), relayCommand(), spreadCommand())
 	return root
 }
