@@ -27,6 +27,6 @@ func (m *member) keepDiskLease(ctx context.Context) {
 			m.logger.Warn("cannot write to the data directory; this node vouches for no read until it can", "error", err)
 		}
 		failing = err != nil
-		_ = wait.Sleep(ctx, began+protocol.TouchInterval-monotonic())
+		_ = wait.Doze(ctx, began+protocol.TouchInterval-monotonic())
 	}
 }

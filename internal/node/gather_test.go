@@ -53,7 +53,7 @@ func TestASlowDiskDoesNotKeepWritesGathering(t *testing.T) {
 		if m.gather(func() {}) {
 			t.Error("a late write waits too")
 		}
-		if !m.enqueue(nil) {
+		if !m.enqueue(func() {}) {
 			t.Error("a tick starts no step for the write that waits")
 		}
 	})

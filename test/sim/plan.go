@@ -32,6 +32,7 @@ type plan struct {
 	rollout         head.Settings // if not zero, the nodes are restarted with these and back
 
 	tick          time.Duration // between steps without input
+	rests         bool          // and longer, as far as the replica allows
 	stepDelay     time.Duration // for which inputs pile up before a step
 	decisionTime  time.Duration // that a leader takes for each write
 	computeTime   time.Duration // that work on more than StepKeys keys takes, beside the steps

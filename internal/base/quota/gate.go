@@ -317,7 +317,7 @@ func (g *Gate) settle(tickets []*Ticket) {
 
 // Tend drops what has waited in vain, and judges whether there is an overload, until ctx ends.
 func (g *Gate) Tend(ctx context.Context, logger *slog.Logger) {
-	for was := g.Stats(); wait.Sleep(ctx, lookInterval) == nil; {
+	for was, pause := g.Stats(), lookInterval; wait.Sleep(ctx, pause) == nil; {
 		g.look(g.options.State())
 		is := g.Stats()
 		switch {
@@ -325,6 +325,9 @@ func (g *Gate) Tend(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("writes come faster than they can be served, so some are refused", "waiting", is.Waiting)
 		case was.Overloaded && !is.Overloaded:
 			logger.Info("no more writes are refused for overload")
+		}
+		if pause = lookInterval; is == was && is.Waiting == 0 {
+			pause = wait.OnBeat(pause)
 		}
 		was = is
 	}

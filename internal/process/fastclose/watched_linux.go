@@ -66,7 +66,7 @@ func (w *Handle) run(ctx context.Context) error {
 		return errors.Join(errors.New("it never became ready"), err)
 	}
 	for err == nil {
-		if err = wait.Sleep(ctx, handoverInterval); err == nil {
+		if err = wait.Doze(ctx, handoverInterval); err == nil {
 			err = w.sendSockets(line)
 		}
 	}

@@ -14,10 +14,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 const (
-	interval = 100 * time.Millisecond
+	interval = 2 * wait.Beat
 	// programBytes is the executable's own pages, which the runtime does not count.
 	programBytes = 32 << 20
 	// largeHeapBytes is where huge pages begin to be worth their cost.
@@ -54,14 +56,7 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 	large := false
 	var quiet atomic.Bool
 	var release releaser
-	ticks := time.NewTicker(interval)
-	defer ticks.Stop()
-	for at, used := time.Now(), cpuTime(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks.C:
-		}
+	for at, used := time.Now(), cpuTime(); wait.Doze(ctx, interval) == nil; {
 		metrics.Read(heap)
 		liveBytes := int64(heap[0].Value.Uint64())
 		allocation.add(heap[1].Value.Uint64())
@@ -139,8 +134,8 @@ const (
 	// behind replay for one: see journal/45-the-storm.md.
 	headroom = 4.5
 	// busyIntervals is longer than a collection, which fills every processor.
-	busyIntervals = 4
-	idleIntervals = 20
+	busyIntervals = 5
+	idleIntervals = 25
 )
 
 // processors keeps GOMAXPROCS at a few times what the load needs. The collector

@@ -5,16 +5,17 @@ package gctuner
 import (
 	"context"
 	"runtime/metrics"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 const (
 	hugePageBytes = 2 << 20
 	// Memory is kept ready for aheadIntervals of the heap's present growth, within limits.
-	aheadIntervals = 4
+	aheadIntervals = 5
 	aheadBytesMin  = 64 << 20
 	aheadBytesMax  = 256 << 20
 	prefaultersMax = 4
@@ -49,7 +50,7 @@ func heapBytes() (backed, released uintptr) {
 // While the node is quiet it asks for no huge pages, or the kernel would slowly make whole ones again of those that are mostly released.
 func (r reserve) prefault(ctx context.Context, quiet func() bool) {
 	p, advised := prefaulter{r, r.end, r.end}, unix.MADV_HUGEPAGE
-	for ticks := time.Tick(interval); r.start < r.end; {
+	for r.start < r.end {
 		advice := unix.MADV_HUGEPAGE
 		if quiet() {
 			advice = unix.MADV_NOHUGEPAGE
@@ -60,10 +61,8 @@ func (r reserve) prefault(ctx context.Context, quiet func() bool) {
 		}
 		backed, _ := heapBytes()
 		p.follow(r.heap+backed, advice == unix.MADV_HUGEPAGE)
-		select {
-		case <-ctx.Done():
+		if wait.Doze(ctx, interval) != nil {
 			return
-		case <-ticks:
 		}
 	}
 }

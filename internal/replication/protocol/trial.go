@@ -1,5 +1,7 @@
 package protocol
 
+import "math"
+
 // A seal cannot be undone, and only a put of the head begins the next epoch. If the
 // voters sealed out a leader that had merely stalled while the bucket takes no puts,
 // nobody could write until it was back. So a candidate first tries the bucket, by
@@ -9,15 +11,16 @@ package protocol
 
 // leaderLate reports whether the leader is lost, or this node votes and a third of
 // its wait for a silent leader is over. A trial sent then overlaps the rest of it.
-func (m *Machine) leaderLate() bool {
-	if m.lostLeader() {
-		return true
+func (m *Machine) leaderLate() bool { return m.lostLeader() || m.now >= m.lateAt() }
+
+// lateAt returns when a leader that stays silent is late.
+func (m *Machine) lateAt() MonoTime {
+	if m.followsAsVoter() {
+		if p := m.find(m.source.leader.Name); p != nil {
+			return p.aliveUntil - m.LeaderTimeout*2/3
+		}
 	}
-	if !m.followsAsVoter() {
-		return false
-	}
-	p := m.find(m.source.leader.Name)
-	return p != nil && m.now >= p.aliveUntil-m.LeaderTimeout*2/3
+	return math.MaxInt64
 }
 
 func (m *Machine) noteLateness() {

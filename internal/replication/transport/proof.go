@@ -62,7 +62,7 @@ func (t *Transport) readProof(ctx context.Context, conn *tls.Conn, side string) 
 		return errUnproven
 	}
 	t.goroutines.Go(func() {
-		for wait.Sleep(ctx, proofInterval) == nil && t.config.Keys.Proven(c, proof) {
+		for wait.Doze(ctx, proofInterval) == nil && t.config.Keys.Proven(c, proof) {
 		}
 		if ctx.Err() == nil {
 			conn.NetConn().Close()

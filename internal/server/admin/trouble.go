@@ -99,7 +99,7 @@ func (s *Server) ObserveKeyFile(err error) { s.keyFile.Store(&err) }
 // watchTrouble keeps Trouble and the log up to date until ctx ends.
 func (s *Server) watchTrouble(ctx context.Context, logger *slog.Logger) {
 	log := troubleLog{logger: logger, episodes: map[kind]*episode{}}
-	for wait.Sleep(ctx, troubleInterval) == nil {
+	for wait.Doze(ctx, troubleInterval) == nil {
 		v := s.currentState()
 		s.trouble.Store(new(log.update(v.problems())))
 		s.awaitsFlush.Store(v.Leading && !v.outageLasts() && (v.Head.Tip.Index < v.owed || v.inheritanceUnflushed()))

@@ -22,12 +22,8 @@ const (
 // follow this node, and tells them when those start or cease to take too long. A node that
 // lacks the bucket counts the same, since its replays and reads of the past would hang.
 func (s *Server) checkFreshness() {
-	for tick := time.Tick(freshnessInterval); ; {
-		select {
-		case <-tick:
-		case <-s.running.Done():
-			return
-		}
+	for began := time.Now(); wait.Doze(s.running, freshnessInterval-time.Since(began)) == nil; {
+		began = time.Now()
 		if s.stale.Load() || s.HasSubscribers() {
 			lacksBucket := s.options.LacksBucket != nil && s.options.LacksBucket()
 			s.setStale(lacksBucket || s.syncWithin(s.running, staleAfter) != nil)
@@ -40,7 +36,7 @@ func (s *Server) stuck() bool { return s.options.Stuck != nil && s.options.Stuck
 // checkBackend tells gRPC's health checks, the streams that require a leader, and the clients that
 // follow this node, while it is stuck. The read of checkFreshness would not return in time to do so.
 func (s *Server) checkBackend() {
-	for before := false; s.options.Stuck != nil && wait.Sleep(s.running, freshnessInterval) == nil; {
+	for before := false; s.options.Stuck != nil && wait.Doze(s.running, freshnessInterval) == nil; {
 		status, stuck := healthpb.HealthCheckResponse_SERVING, s.stuck()
 		if stuck && before { // a process that has just been resumed seems stuck once
 			status = healthpb.HealthCheckResponse_NOT_SERVING

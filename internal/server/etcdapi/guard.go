@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,7 +18,7 @@ import (
 
 // patrolInterval is how long an idle watch may outlive its permission, or stay on
 // a node that has been left behind.
-const patrolInterval = 100 * time.Millisecond
+const patrolInterval = 2 * wait.Beat
 
 // errLeftBehind has clients resume their watches, on the next of their endpoints.
 var errLeftBehind = status.Error(codes.Unavailable, "cairn: the cluster is going on without this node: watch on another")
@@ -78,7 +77,7 @@ func isNotPermitted(err error) bool {
 }
 
 func (s *Server) recheckWatches() {
-	for checked := auth.Initial(); wait.Sleep(s.running, patrolInterval) == nil; {
+	for checked := auth.Initial(); wait.Doze(s.running, patrolInterval) == nil; {
 		if s.backend.Cluster().LeftBehind {
 			for g := range s.guards.Range {
 				if g := g.(*watchGuard); !g.stays {
@@ -108,7 +107,7 @@ func (s *Server) useWatchersTokens() {
 // endUnreadWatches frees the memory of streams whose clients have stopped reading, when
 // other streams need it. Such a client resumes its watches if it ever reads again.
 func (s *Server) endUnreadWatches() {
-	for wait.Sleep(s.running, grpcserver.StallTimeout) == nil {
+	for wait.Doze(s.running, grpcserver.StallTimeout) == nil {
 		short, ended := s.hub.ShortOfMemory(), 0
 		for g := range s.guards.Range {
 			if call := grpcserver.CallOf(g.(*watchGuard).ctx); call.Stalled() && short && !s.HoldsBack(call.Context()) {

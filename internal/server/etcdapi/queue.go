@@ -413,7 +413,7 @@ func (q lockQueue) checkPermitted(ctx context.Context) error {
 // endStrandedObservers sends them away from a node which is left behind. Clients do not resume them as they do watches, so
 // they are kept for as long as a write would be. A waiter stays, since this node could not delete its key.
 func (s *Server) endStrandedObservers() {
-	for behind := time.Duration(0); wait.Sleep(s.running, patrolInterval) == nil; {
+	for behind := time.Duration(0); wait.Doze(s.running, patrolInterval) == nil; {
 		if !s.backend.Cluster().LeftBehind {
 			behind = 0
 		} else if behind += patrolInterval; behind >= s.options.WriteTimeout { // a pause of this process does not count

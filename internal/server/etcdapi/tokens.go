@@ -253,14 +253,12 @@ func (s *Server) keyRecord(now time.Time) auth.TokenRecord {
 // replicateTokens logs this process's key, and the tokens that it has extended, until Stop.
 // A read-only node cannot, so what it issues or extends is good only there.
 func (s *Server) replicateTokens() {
-	ticks := time.NewTicker(recordInterval)
-	defer ticks.Stop()
 	for {
 		select {
 		case <-s.running.Done():
 			return
 		case <-s.tokens.wake:
-		case <-ticks.C:
+		case <-time.After(wait.OnBeat(recordInterval)):
 		}
 		state, now := s.history.Current(), s.options.Now()
 		if state == nil || !state.Policy().Enabled() {

@@ -82,7 +82,7 @@ func announcing(next grpc.StreamServerInterceptor) grpc.StreamServerInterceptor 
 // would cost the node several times as much.
 func (s *Frontend) sendHeartbeats() {
 	const tick = extension.BusyHeartbeat / 2
-	for wait.Sleep(s.running, tick) == nil {
+	for wait.Doze(s.running, tick) == nil {
 		for c := range s.subscribers.Range {
 			c.(*subscriber).call.Heartbeat(int(extension.BusyHeartbeat/tick), int(extension.IdleHeartbeat/tick))
 		}

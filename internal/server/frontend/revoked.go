@@ -34,7 +34,7 @@ func (s *Frontend) closeRevoked() {
 	if s.options.TLS == nil || s.options.TLS.GetConfigForClient == nil {
 		return
 	}
-	for wait.Sleep(s.running, revocationInterval) == nil {
+	for wait.Doze(s.running, revocationInterval) == nil {
 		config, err := s.options.TLS.GetConfigForClient(nil)
 		if err != nil { // a list that is half written must not cut off a whole fleet
 			s.warnings.Do(func() { s.options.Logger.Error("refusing every new connection from clients", "error", err) })

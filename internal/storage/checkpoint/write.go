@@ -77,8 +77,10 @@ type draft struct {
 func (k *Keeper) Run(ctx context.Context, n Node) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		began := time.Now()
-		if pause = stepInterval; k.Step(began, n) {
+		if k.Step(began, n) {
 			pause = min(time.Since(began), stepInterval)
+		} else {
+			pause = wait.OnBeat(stepInterval)
 		}
 	}
 }

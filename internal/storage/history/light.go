@@ -64,7 +64,7 @@ func (h *History) tendLightly(ctx context.Context) {
 	if size() > h.options.LightBytes {
 		heldBytes = size()
 	}
-	for h.light.Load() && wait.Sleep(ctx, upkeepInterval) == nil {
+	for h.light.Load() && wait.Doze(ctx, upkeepInterval) == nil {
 		if h.Current() == nil || !h.light.Load() { // one that was a voter turns full as it starts, and needs its cache
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
@@ -108,14 +109,19 @@ func (h *History) NotePage(revision int64, more bool) {
 func (h *History) tellOfList(t *tenure, revision int64) {
 	if news := &h.listed.news; time.Since(t.toldAt) >= tellInterval && len(news.GoOn) < newsMax {
 		t.toldAt, news.GoOn = time.Now(), append(news.GoOn, revision)
+		wait.Wake(h.listNews)
 	}
 }
 
 func (h *History) tellOfEnd(t *tenure, revision int64) {
 	if news := &h.listed.news; !t.toldAt.IsZero() && len(news.Ended) < newsMax {
 		t.toldAt, news.Ended = time.Time{}, append(news.Ended, revision)
+		wait.Wake(h.listNews)
 	}
 }
+
+// HasListNews is signalled when there is something for TakeListNews.
+func (h *History) HasListNews() <-chan struct{} { return h.listNews }
 
 // TakeListNews returns what the other nodes should be told, which must reach them while its revisions are recent.
 func (h *History) TakeListNews() (news ListNews) {

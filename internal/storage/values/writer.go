@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/base/writeback"
 )
 
@@ -64,12 +65,10 @@ func (q *queue) take() (keys [lifespans][]key) {
 }
 
 func (c *Cache) keepDraining(ctx context.Context) {
-	ticker := time.NewTicker(drainInterval)
-	defer ticker.Stop()
 	for ctx.Err() == nil {
 		select {
 		case <-c.queue.filled:
-		case <-ticker.C:
+		case <-time.After(wait.OnBeat(drainInterval)):
 		case <-ctx.Done():
 		}
 		c.drain()
