@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/leases"
 	"github.com/cairn-kv/cairn/bench/internal/load"
 )
+
+// holderProcessors keeps the holders' collector from taking the servers' cores.
+const holderProcessors = 2
 
 // keyLeases are those that a fleet's machines keep beside its load. They have a process of their own, as they would be on other machines.
 type keyLeases struct {
@@ -53,6 +57,7 @@ func leaseHoldersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "lease-holders", Short: "Grant key leases, print a line, and keep them until standard input ends", Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			runtime.GOMAXPROCS(holderProcessors)
 			for i := range connections {
 				conn, err := load.Dial(endpoints[i%len(endpoints)])
 				if err != nil {
