@@ -12,7 +12,7 @@ func TestSeedsWithCheckpoints(t *testing.T) {
 		t.Skip("it takes several seconds")
 	}
 	searches := []func(uint64, io.Writer) (*world, error){runSeed, runPutBackSeed, runSeed, runGuestSeed, runSuccessionSeed, runTrustedDiskSeed, runAloneSeed}
-	runSeeds(t, seedsToRun()/10, func(seed uint64, trace io.Writer) (*world, error) {
+	runSeeds(t, (seedsToRun()+9)/10, func(seed uint64, trace io.Writer) (*world, error) {
 		return searches[seed%uint64(len(searches))](seed|withCheckpoints, trace)
 	})
 }
@@ -56,7 +56,7 @@ func init() {
 			{dir + "files.go", "err = out.Sync()", ""}}},
 		mistake{name: "a base goes before the bucket has reached the next", story: story, edits: []edit{
 			{dir + "write.go", "usable, anyUsable := newestBase(files, flushed)", "usable, anyUsable := newestBase(files, math.MaxUint64)"}}},
-		mistake{name: "a restart takes its whole log on trust", search: search, seed: 1, edits: []edit{
+		mistake{name: "a restart takes its whole log on trust", search: search, seed: 33, edits: []edit{
 			{dir + "load.go", "e.Index <= min(tail.settled, limit)", "true"},
 			{dir + "load.go", "err == nil && reached > v.Tip.Index", "false && reached > 0"}}},
 	)

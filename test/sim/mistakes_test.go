@@ -6,7 +6,7 @@ type mistake struct {
 	name  string
 	edits []edit
 	// The search starts at a seed that once caught it. A change to the protocol
-	// or the simulation may move it, and the search then just takes longer.
+	// or the simulation may move it, and the search then takes longer until -reseed is given.
 	seed uint64
 	// story catches it instead, where chance would need too many seeds.
 	story string
@@ -109,12 +109,12 @@ var mistakes = []mistake{
 		{"kv/store/lease.go", "size); moves {", "size); moves && (kv != old || current == nil) {"}}},
 	{name: "a key is attached to a lease that is gone", seed: 31, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 2992, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 3080, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
-	{name: "acknowledging before the sync", seed: 2532, edits: []edit{
+	{name: "acknowledging before the sync", seed: 2651, edits: []edit{
 		{"replication/protocol/light.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 840, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 1068, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 20, edits: []edit{
 		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
@@ -122,9 +122,9 @@ var mistakes = []mistake{
 		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
 	{name: "an unknown outcome is called a refusal", seed: 37, edits: []edit{
 		{"replication/replica/origin.go", "if c.attemptsInDoubt == 0 {", `if c.attemptsInDoubt == 0 || r.Route().Leader == "" {`}}},
-	{name: "a resolved request is not fenced", seed: 243, edits: []edit{
+	{name: "a resolved request is not fenced", seed: 257, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
-	{name: "the key leases' clock runs fast", seed: 34, edits: []edit{
+	{name: "the key leases' clock runs fast", seed: 40, edits: []edit{
 		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replication/replica/line.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
@@ -171,7 +171,7 @@ var mistakes = []mistake{
 		{"storage/archive/sweep.go", "case inDraft(h.Manifest, o.Name):", "case false:"}}},
 	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
 		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
-	{name: "the keeper deletes the layers of a snapshot", search: "TestLayeredSeeds", seed: 20, edits: []edit{
+	{name: "the keeper deletes the layers of a snapshot", search: "TestLayeredSeeds", seed: 28, edits: []edit{
 		{"storage/archive/sweep.go", "range head.WithLayers(snapshots)", "range snapshots"}}},
 	{name: "a snapshot builds on the newest", search: "TestLayeredSeeds", seed: 9, edits: []edit{
 		{"storage/archive/due.go", "layers.OtherLine(h.Snapshots)", "h.NewestSnapshot(), len(h.Snapshots) > 0"},
@@ -248,7 +248,7 @@ var mistakes = []mistake{
 		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
-	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 1123, edits: []edit{
+	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 1435, edits: []edit{
 		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
 		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
@@ -351,13 +351,13 @@ var mistakes = []mistake{
 		{"kv/store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
 	{name: "a loaded value is taken for its successor", seed: 1834, edits: []edit{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
-	{name: "a missing value is sent as the verdict on a large write", seed: 23, edits: []edit{
+	{name: "a missing value is sent as the verdict on a large write", seed: 33, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 363, edits: []edit{
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 6263, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 6930, edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 16929, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 17741, edits: []edit{
 		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replication/replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -23,6 +25,8 @@ import (
 
 // chosenMistake is the variable that names a mistake, by its place in the list.
 const chosenMistake = "CAIRNTEST_MISTAKE"
+
+var reseed = flag.Bool("reseed", false, "try only the mistakes that have seeds, and note in the source the seed that now catches each")
 
 // This needs no build, so that a short run notices a mistake that has gone stale.
 func TestEachMistakeStillApplies(t *testing.T) {
@@ -45,8 +49,10 @@ func TestEachMistakeIsCaught(t *testing.T) {
 		t.Fatalf("the shared build fails with no mistake chosen: %v\n%s", err, output)
 	}
 
-	verdict := regexp.MustCompile(`(?m)_test\.go:\d+: ((seed \d+: )?at .*)$`)
 	for i, m := range mistakes {
+		if *reseed && m.story != "" {
+			continue
+		}
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			binary := sharedBinary
@@ -54,24 +60,73 @@ func TestEachMistakeIsCaught(t *testing.T) {
 				t.Log("it needs a build of its own")
 				binary = build(t, m.apply(t))
 			}
-			run := exec.CommandContext(t.Context(), binary, m.arguments()...)
-			run.Env = append(os.Environ(), fmt.Sprint(chosenMistake, "=", i))
-			output, _ := run.CombinedOutput()
-			caught := verdict.FindSubmatch(output)
-			if caught == nil {
-				t.Fatalf("not caught:\n%s", output)
+			p := planted{t: t, binary: binary, index: i}
+			if m.story != "" {
+				p.require(p.run("-test.run", m.story, "-test.failfast", "-test.cpu=1", "-test.parallel=1"))
+				return
 			}
-			t.Logf("%s", caught[1])
+			// A search starts a seed on every core, so the one that is expected to do goes first, by itself.
+			search := []string{"-test.run", cmp.Or(m.search, "TestSeeds"), "-failures=1", fmt.Sprint("-first=", m.seed)}
+			output := p.run(append(search, "-seeds=1", "-test.cpu=1")...)
+			if !verdict.Match(output) {
+				output = p.run(append(search, fmt.Sprint("-seeds=", searchSeeds))...)
+			}
+			if seed := p.require(output); seed != fmt.Sprint(m.seed) {
+				t.Logf("its seed has moved from %d to %s: -reseed notes that", m.seed, seed)
+				if *reseed {
+					m.noteSeed(t, seed)
+				}
+			}
 		})
 	}
 }
 
-// arguments are those with which the simulation's test binary looks for m.
-func (m mistake) arguments() []string {
-	if m.story != "" {
-		return []string{"-test.run", m.story}
+// verdict is how a story or a search says that a check has failed.
+var verdict = regexp.MustCompile(`(?m)_test\.go:\d+: ((?:seed (\d+): )?at .*)$`)
+
+// A planted mistake is one that has been compiled into this package's tests.
+type planted struct {
+	t      *testing.T
+	binary string
+	index  int
+}
+
+func (p planted) run(arguments ...string) (output []byte) {
+	run := exec.CommandContext(p.t.Context(), p.binary, arguments...)
+	run.Env = append(os.Environ(), fmt.Sprint(chosenMistake, "=", p.index))
+	output, err := run.CombinedOutput()
+	if run.ProcessState == nil {
+		p.t.Fatal(err)
 	}
-	return []string{"-test.run", cmp.Or(m.search, "TestSeeds"), "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds)}
+	p.t.Logf("%.1f core-seconds", (run.ProcessState.UserTime() + run.ProcessState.SystemTime()).Seconds())
+	return output
+}
+
+// require fails unless a run has caught the mistake. It returns the seed that did, if it was a search.
+func (p planted) require(output []byte) (seed string) {
+	caught := verdict.FindSubmatch(output)
+	if caught == nil {
+		p.t.Fatalf("not caught:\n%s", output)
+	}
+	p.t.Logf("%s", caught[1])
+	return string(caught[2])
+}
+
+var notingSeed sync.Mutex
+
+// noteSeed changes m's seed in this package's source.
+func (m mistake) noteSeed(t *testing.T, seed string) {
+	notingSeed.Lock()
+	defer notingSeed.Unlock()
+	old := regexp.MustCompile(`(name: ` + regexp.QuoteMeta(strconv.Quote(m.name)) + `,.* seed: )\d+`)
+	files, _ := filepath.Glob("*_test.go")
+	for _, file := range files {
+		if text := readSource(t, file); old.MatchString(text) {
+			mustSucceed(t, os.WriteFile(file, []byte(old.ReplaceAllString(text, "${1}"+seed)), 0o644))
+			return
+		}
+	}
+	t.Errorf("no line has both its name and its seed, which is now %s", seed)
 }
 
 // sourceFiles are the texts of Go files, by their absolute paths.

@@ -43,7 +43,7 @@ func seedsToRun() uint64 {
 
 func TestMain(m *testing.M) {
 	// Runs are small and short-lived, so by default the collector would never rest.
-	debug.SetGCPercent(1000)
+	debug.SetGCPercent(500)
 	os.Exit(m.Run())
 }
 

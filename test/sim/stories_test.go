@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,12 +17,17 @@ import (
 // and requests. Times here are simulated, and so the same on every machine.
 var tellings = flag.Uint64("tellings", 10, "how many seeds each story is told with")
 
+var storyFailed atomic.Bool
+
 // tell starts a cluster under load, runs the story, and requires health after it.
 func tell(t *testing.T, p plan, story func(w *world)) { tellTimes(t, *tellings, p, story) }
 
 func tellTimes(t *testing.T, times uint64, p plan, story func(w *world)) {
 	t.Parallel()
 	var gaps []time.Duration
+	if storyFailed.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
+		t.Skip("another story has failed") // by itself the flag stops no parallel test
+	}
 	for seed := uint64(1); seed <= times && (seed == 1 || !hurried()); seed++ {
 		var trace io.Writer
 		if seed == *oneSeed {
@@ -45,6 +51,7 @@ func tellTimes(t *testing.T, times uint64, p plan, story func(w *world)) {
 			}
 		})
 		if err != nil {
+			storyFailed.Store(true)
 			t.Fatalf("%v\nreplay: go test ./test/sim -run %s -seed %d", err, t.Name(), seed)
 		}
 	}
