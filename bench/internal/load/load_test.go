@@ -55,7 +55,14 @@ func playFleet(t *testing.T, fleet *workload.Fleet, endpoint string, patience ti
 	if err := g.Watch(fleet.Watches(), fleet.Connections()); err != nil {
 		return err
 	}
-	record, err := g.Run(1000, func(ctx context.Context) error {
+	// The fleet has so few keys that waiting writes conflict, each with all the others. A starved run would never catch up.
+	whileKeepingUp := func(time.Duration) float64 {
+		if g.unconfirmed.Load() > 100 {
+			return 0.01
+		}
+		return 1
+	}
+	record, err := g.RunShaped(1000, whileKeepingUp, func(ctx context.Context) error {
 		_, err := g.Burst(ctx, 100*time.Millisecond)
 		for enough := int64(fleet.Keys() + 300); err == nil && g.confirmed.Load() < enough; {
 			err = wait.Sleep(ctx, pollInterval)
