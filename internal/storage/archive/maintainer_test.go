@@ -221,19 +221,27 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 }
 
 func TestLongSnapshotIsSparedAndDoesNotHoldUpFolding(t *testing.T) {
-	l := NewLeader(t, Options{PartBytes: 1}, Policy{SnapshotChunks: 30, IndexChunks: 2})
-	l.Run(30, 10)
-	steps := 0
-	for ; len(l.Latest.Snapshots) == 0; steps++ {
-		if l.Run(1, 10); len(l.Latest.Chunks) > 2 {
-			t.Fatalf("the head names %d chunks", len(l.Latest.Chunks))
-		}
+	// The snapshot goes on beside a slow collection, by as many shares as the scheduler allows. So only quick ones fix its steps.
+	for name, quick := range map[string]bool{"quick collections": true, "slow collections": false} {
+		t.Run(name, func(t *testing.T) {
+			l := NewLeader(t, Options{PartBytes: 1}, Policy{SnapshotChunks: 30, IndexChunks: 2})
+			if quick {
+				l.Archive.Tune().Sleep = func(job context.Context, _ time.Duration) error { <-job.Done(); return job.Err() }
+			}
+			l.Run(30, 10)
+			steps := 0
+			for ; len(l.Latest.Snapshots) == 0; steps++ {
+				if l.Run(1, 10); len(l.Latest.Chunks) > 2 {
+					t.Fatalf("the head names %d chunks", len(l.Latest.Chunks))
+				}
+			}
+			if quick && steps < 5 {
+				t.Fatalf("the snapshot took only %d steps", steps)
+			}
+			l.Run(3, 0)
+			l.WantSound()
+		})
 	}
-	if steps < 5 {
-		t.Fatalf("the snapshot took only %d steps", steps)
-	}
-	l.Run(3, 0)
-	l.WantSound()
 }
 
 func TestSlowListingDoesNotHoldUpFolding(t *testing.T) {
