@@ -25,7 +25,7 @@ const longSeconds = 5
 // unknownCost is for a new package.
 var unknownCost = cost{seconds: 60, coreSeconds: 60, mebibytes: 1024}
 
-const costsHeading = "# Stage, package, test, seconds, core-seconds and MiB, by which tests are ordered and packed. `.ci/run -record` writes this.\n"
+const costsHeading = "# Stage, package, test, seconds, core-seconds and MiB, by which tests are ordered and packed. Each run leaves a fresh copy in bin/ci.\n"
 
 func readCosts(file string) (costs, error) {
 	text, err := os.ReadFile(file)

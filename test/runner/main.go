@@ -31,9 +31,8 @@ const (
 
 var (
 	only    = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
-	load    = flag.Float64("load", 0.85, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
+	load    = flag.Float64("load", 0.75, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
 	reserve = flag.Int("reserve", runtime.NumCPU()/16*2, "how many cores the reserved stages get; with 0, the pools take turns")
-	record  = flag.Bool("record", false, "write what each test took to "+costsFile)
 )
 
 var began = time.Now()
@@ -118,10 +117,8 @@ func run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if *record {
-		if err := costs.update(report.jobs).write(costsFile); err != nil {
-			return err
-		}
+	if err := costs.update(report.jobs).write(workDir + "/costs"); err != nil {
+		return err
 	}
 	return report.conclude()
 }

@@ -30,6 +30,8 @@ type pool struct {
 const (
 	// jobsPerCoreMax bounds the jobs that use next to nothing.
 	jobsPerCoreMax = 8
+	// reservedLoad is -load for the reserved cores, whose few jobs are steady.
+	reservedLoad = 0.85
 	// startGap keeps long jobs, which are busiest as their clusters start, from all starting at once.
 	startGap = 100 * time.Millisecond
 )
@@ -41,7 +43,8 @@ var isolate string
 //   - "idle" takes only the time that the others leave. It suits work that goes by no clock.
 //   - "shared" gives each job namespaces of its own, with a disk at mountPoint, and no network but loopback.
 //   - "reserved" does too, on cores that the shared jobs do not use.
-//   - "online" leaves its few jobs the machine's network.
+//   - "confined" does too, on a few of the shared cores and at a lower priority. It suits tests that would take every core that they can get.
+//   - "online" leaves its few jobs, which mostly compile, the machine's network.
 func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -56,15 +59,12 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 	if reserve < 0 || reserve >= len(all) || load <= 0 {
 		return nil, fmt.Errorf("-reserve must leave some of the %d cores, and -load must be over 0", len(all))
 	}
-	shared, reserved := all[reserve:], all[:reserve]
+	shared, reserved, confined := all[reserve:], all[:reserve], all[len(all)*3/4:]
 	if reserve == 0 {
-		reserved = all
+		reserved, confined = all, all
 	}
 	mebibytes := float64(memory.TotalMemory() >> 20)
 
-	// Linux may share the cores equally among sessions, whatever their processes' priority, so the session gets one too.
-	// That can be refused, at some cost to the other jobs' speed.
-	idle := []string{"nice", "-n", "19", "chrt", "--idle", "0", "sh", "-c", `echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"`, "idle"}
 	isolated := func(cores []string) []string {
 		unshare := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
 		if os.Geteuid() != 0 {
@@ -73,11 +73,18 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 		return append(unshare, "sh", "-c", isolate, "isolate", mountPoint)
 	}
 	return []*pool{
-		{"idle", 2 * float64(len(all)), mebibytes / 4, idle, nil},
+		{"idle", 2 * float64(len(all)), mebibytes / 3, append(nice(19), "chrt", "--idle", "0"), nil},
 		{"shared", load * float64(len(shared)), mebibytes * 3 / 4, isolated(shared), shared},
-		{"reserved", load * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
-		{"online", 1, mebibytes / 8, []string{"taskset", "--cpu-list", strings.Join(shared, ",")}, nil},
+		{"reserved", reservedLoad * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
+		{"confined", load * float64(len(confined)), mebibytes / 4, append(nice(5), isolated(confined)...), nil},
+		{"online", 1, mebibytes / 8, append(nice(10), "taskset", "--cpu-list", strings.Join(shared, ",")), nil},
 	}, nil
+}
+
+// nice returns a wrapper that lowers a job's priority. Linux may share the cores equally among sessions, whatever their
+// processes' priority, so the session's is lowered too. That can be refused, at some cost to the other jobs' speed.
+func nice(by int) []string {
+	return []string{"nice", "-n", strconv.Itoa(by), "sh", "-c", fmt.Sprintf(`echo %d 2>/dev/null >/proc/self/autogroup; exec "$@"`, by), "nice"}
 }
 
 // run starts the jobs in order, each when there is room for it, and returns when all have ended.

@@ -16,6 +16,9 @@ import (
 const (
 	slowestShown = 20
 	linesShown   = 30 // of a failure's output
+	// linesRepeated are shown again at the end, which may be all that is kept of a run.
+	linesRepeated = 10
+	columnsShown  = 400
 )
 
 var errFailed = errors.New("a test failed")
@@ -53,6 +56,7 @@ func (r *report) add(j *job) {
 	defer r.mu.Unlock()
 	r.jobs = append(r.jobs, j)
 	var failed []string
+	var symptom string // the first
 	for i := range j.verdicts {
 		v := &j.verdicts[i]
 		skip := fmt.Sprintf("%s %s %s: %s", j.stage, j.pkg, v.test, v.output)
@@ -61,14 +65,24 @@ func (r *report) add(j *job) {
 		}
 		if v.action == "fail" {
 			failed = append(failed, v.test)
-			lines := strings.SplitAfter(v.output, "\n")
-			say("FAIL %s %s %s\n%s", j.stage, j.pkg, v.test, strings.Join(lines[:min(len(lines), linesShown)], ""))
+			symptom = cmp.Or(symptom, excerpt(v.output, linesRepeated))
+			say("FAIL %s %s %s\n%s", j.stage, j.pkg, v.test, excerpt(v.output, linesShown))
 		}
 	}
 	if failed != nil {
-		r.failures = append(r.failures, fmt.Sprintf("FAIL %s %s\n     log:    %s\n     repeat: .ci/run -run '^%s %s$' %s\n",
-			j.pkg, strings.Join(failed, ", "), j.log(), j.pkg, j.name, j.stage))
+		r.failures = append(r.failures, fmt.Sprintf("FAIL %s %s\n%s     log:    %s\n     repeat: .ci/run -run '^%s %s$' %s\n",
+			j.pkg, strings.Join(failed, ", "), symptom, j.log(), j.pkg, j.name, j.stage))
 	}
+}
+
+// excerpt returns the beginnings of an output's first lines.
+func excerpt(output string, lines int) (text string) {
+	for line := range strings.Lines(output) {
+		if lines--; lines >= 0 {
+			text += fmt.Sprintf("%.*s\n", columnsShown, strings.TrimSuffix(line, "\n"))
+		}
+	}
+	return text
 }
 
 // A tally counts verdicts by their action.

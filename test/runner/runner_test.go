@@ -53,7 +53,7 @@ func TestOnlyAVerdictOrAnExpectedSkipPasses(t *testing.T) {
 	}{
 		"all": {table: tests, prints: []string{
 			"the symptom", "a busy machine", "without a verdict", "FAIL . TestBadlyDies",
-			"log:    bin/ci/logs/tests/TestBadlyFails.log\n     repeat: .ci/run -run '^. TestBadlyFails$' tests\n",
+			"the symptom\n     log:    bin/ci/logs/tests/TestBadlyFails.log\n     repeat: .ci/run -run '^. TestBadlyFails$' tests\n",
 			"\n4 passed, 5 failed, 1 skipped\n"}},
 		"some tests":         {table: tests, args: []string{"-run", "Test[^B]"}, passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
 		"a stage":            {table: tests + "other idle whole true\n", args: []string{"other"}, passes: true, prints: []string{"\n1 passed, 0 failed, 0 skipped\n"}},
