@@ -38,6 +38,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(loadCommand(), fleetCommand(), targetCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(), leaseHoldersCommand(),
-		heartbeatsCommand(), overloadCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), emptyCommand(), plotCommand(), relayCommand(), spreadCommand())
+		heartbeatsCommand(), overloadCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), emptyCommand(), plotCommand(), relayCommand(), spreadCommand(),
+		sampleCommand(), mergeCommand())
 	return root
 }

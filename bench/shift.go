@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
@@ -26,6 +28,9 @@ const (
 	takeoverMax  = 10 * time.Second
 	termInterval = 50 * time.Millisecond
 )
+
+// These name spells in a trace. A step's name begins with its rate.
+const loadingSpell, stepSpell = "loading", " a second each"
 
 // A shift is a long stretch at one rate, through lists, compactions, and any takeovers that happen.
 type shift struct{ duration, listAfter, compactEvery time.Duration }
@@ -75,6 +80,7 @@ type logbook struct {
 
 func (s shift) play(g *load.Generator, name string, rate float64) (*shiftResult, error) {
 	log.Printf("  measuring %.0f writes a second for %v", rate, s.duration)
+	g.Note(fmt.Sprintf("%.0f%s", rate, stepSpell), g.Now(), g.Now()+s.duration, 0)
 	var book logbook
 	record, err := g.Run(rate, func(ctx context.Context) error { return s.keep(ctx, g, &book) })
 	if err != nil {
@@ -93,6 +99,7 @@ func (s shift) play(g *load.Generator, name string, rate float64) (*shiftResult,
 	for _, noticed := range book.newTerms {
 		struck, served := record.Between(noticed-takeoverMax, noticed+killWindow).LongestSilence(noticed)
 		after := spells{{struck, struck + killWindow}}
+		g.Note("takeover", struck, struck+killWindow, served-struck)
 		r.note(fmt.Sprintf("takeover at %.0f s, gap %.0f ms", (struck-record.From).Seconds(), milliseconds(served-struck)), after.contain)
 		takeovers = append(takeovers, after...)
 	}
@@ -121,7 +128,11 @@ func (s shift) keep(ctx context.Context, g *load.Generator, book *logbook) error
 			return nil // or the next would ask for the same revision, which is an error
 		}
 		book.compactions = append(book.compactions, spell{g.Now(), g.Now() + compactionWindow})
-		return g.Compact(earlier)
+		g.Note("compaction", g.Now(), g.Now()+compactionWindow, 0)
+		if err := g.Compact(earlier); !errors.Is(err, rpctypes.ErrGRPCCompacted) { // as a repeat is, after a fault
+			return err
+		}
+		return nil
 	}
 	return beside(ctx, func(ctx context.Context) error {
 		if s.listAfter > 0 && s.listAfter < s.duration {
@@ -131,7 +142,12 @@ func (s shift) keep(ctx context.Context, g *load.Generator, book *logbook) error
 			listing.Lock()
 			began := g.Now()
 			err := g.List(ctx, g.Fleet.All(), 0, listPageKeys)
+			for g.Party.Size > 1 && errors.Is(err, rpctypes.ErrGRPCCompacted) {
+				g.Note("list, until it was compacted", began, g.Now(), 0)
+				err = g.List(ctx, g.Fleet.All(), 0, listPageKeys)
+			}
 			book.lists = spells{{began, g.Now()}}
+			g.Note("list", began, g.Now(), 0)
 			if listing.Unlock(); err != nil {
 				return err
 			}

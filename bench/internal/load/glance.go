@@ -16,15 +16,19 @@ func (g *Generator) Glance(from, to Mark) Glance {
 	var lastWatcher, confirm, lag []time.Duration
 	now := g.Now()
 	for id := from + 1; id <= to; id++ {
-		w := g.ledger.at(writeID(id))
-		since := func(at int64, done bool) time.Duration {
-			if done && at != 0 {
-				return time.Duration(at) - w.due
-			}
-			return now - w.due
-		}
-		lastWatcher = append(lastWatcher, since(w.delivered.Load(), w.waiting.Load() == 0))
-		confirm, lag = append(confirm, since(w.confirmed.Load(), true)), append(lag, since(w.sent.Load(), true))
+		w, c, l := g.ledger.at(writeID(id)).timesSoFar(now)
+		lastWatcher, confirm, lag = append(lastWatcher, w), append(confirm, c), append(lag, l)
 	}
 	return Glance{Summarize(lastWatcher), Summarize(confirm), Summarize(lag)}
+}
+
+// timesSoFar counts until now for whatever has yet to happen.
+func (w *write) timesSoFar(now time.Duration) (lastWatcher, confirm, lag time.Duration) {
+	since := func(done bool, at int64) time.Duration {
+		if done && at != 0 {
+			return time.Duration(at) - w.due
+		}
+		return now - w.due
+	}
+	return since(w.waiting.Load() == 0, w.delivered.Load()), since(true, w.confirmed.Load()), since(true, w.sent.Load())
 }

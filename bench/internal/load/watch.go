@@ -56,6 +56,7 @@ type link struct {
 	lateBytes atomic.Int64
 	conn      Conn   // only with Config.Connect, whose connections outlast their streams
 	created   []bool // by watcher, on the present stream
+	hangUp    func() // ends that stream
 }
 
 // An Audience is a set of watchers that connect together.
@@ -146,15 +147,26 @@ func (a *Audience) Join() {
 // follow resumes a link's watchers on one endpoint, until the stream breaks.
 func (a *Audience) follow(l *link, endpoint string) error {
 	call := wire.Call{Method: pb.Watch_Watch_FullMethodName, Metadata: map[string]string{rpctypes.MetadataRequireLeaderKey: rpctypes.MetadataHasLeader}}
+	compacted := a.g.compacted.Load()
+	if compacted > 0 && a.g.Party.Size > 1 {
+		if err := a.g.awaitRevisions(); err != nil {
+			return err
+		}
+		for _, w := range l.watchers {
+			a.passOver(w, compacted)
+		}
+	}
 	for i, w := range l.watchers {
-		// A quiet watcher's last event may have been compacted. If it is owed one that this skips, the run fails.
-		start := max(w.last.Load(), a.g.compacted.Load()) + 1
+		// A quiet watcher's last event may have been compacted. Outside a party, the run fails if it is owed one that this skips.
+		start := max(w.last.Load(), compacted) + 1
 		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: start}
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	}
-	l.created = make([]bool, len(l.watchers))
+	ctx, hangUp := context.WithCancel(a.ctx)
+	defer hangUp()
+	l.created, l.hangUp = make([]bool, len(l.watchers)), hangUp
 	if a.g.Connect != nil {
-		return a.followDecoded(l, call)
+		return a.followDecoded(ctx, l, call)
 	}
 	if !a.timed && a.resumed == nil {
 		call.Place = a.checkers
@@ -164,7 +176,7 @@ func (a *Audience) follow(l *link, endpoint string) error {
 	if a.g.StockClient {
 		stream = streamByStockClient
 	}
-	err := stream(call, a.ctx, endpoint, func(message []byte) {
+	err := stream(call, ctx, endpoint, func(message []byte) {
 		if err := a.receive(l, message, &response); err != nil {
 			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
 		}
@@ -176,7 +188,7 @@ func (a *Audience) follow(l *link, endpoint string) error {
 }
 
 // followDecoded is follow on a connection from Config.Connect.
-func (a *Audience) followDecoded(l *link, call wire.Call) error {
+func (a *Audience) followDecoded(ctx context.Context, l *link, call wire.Call) error {
 	if l.conn == nil {
 		conn, err := a.g.Connect()
 		if err != nil {
@@ -184,8 +196,7 @@ func (a *Audience) followDecoded(l *link, call wire.Call) error {
 		}
 		l.conn = conn
 	}
-	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(a.ctx, metadata.New(call.Metadata)))
-	defer cancel()
+	ctx = metadata.NewOutgoingContext(ctx, metadata.New(call.Metadata))
 	stream, err := pb.NewWatchClient(l.conn).Watch(ctx, EtcdCallOptions...)
 	for i := 0; i < len(call.Requests) && err == nil; i++ {
 		err = stream.SendMsg(call.Requests[i])
@@ -234,15 +245,24 @@ func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error
 	}
 	return a.accept(l, r, func() *pb.WatchResponse {
 		whole := new(pb.WatchResponse)
-		_ = proto.Unmarshal(message, whole) // it is only for a complaint
+		_ = proto.Unmarshal(message, whole) // it is only for a cancellation or a complaint
 		return whole
 	})
 }
 
-// accept checks and counts one response. It calls decode only to complain of it.
+// accept checks and counts one response. It calls decode only for one that is out of the ordinary.
 func (a *Audience) accept(l *link, r *wire.WatchResponse, decode func() *pb.WatchResponse) error {
 	now := a.g.Now()
-	if r.Canceled || r.WatchID < 1 || r.WatchID > int64(len(l.watchers)) || r.Created && l.created[r.WatchID-1] {
+	known := 1 <= r.WatchID && r.WatchID <= int64(len(l.watchers))
+	if r.Canceled && known && a.g.Party.Size > 1 {
+		if compacted := decode().CompactRevision; compacted > l.watchers[r.WatchID-1].last.Load() {
+			raise(&a.g.compacted, compacted)
+			a.g.compactions.cancelled.Add(1)
+			l.hangUp()
+			return nil
+		}
+	}
+	if r.Canceled || !known || r.Created && l.created[r.WatchID-1] {
 		whole := decode()
 		whole.Events = nil
 		return fmt.Errorf("unexpected response: %v", whole)

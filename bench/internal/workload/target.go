@@ -24,6 +24,13 @@ func (f Fleet) WithChurn() *Fleet {
 	return &f
 }
 
+// AsOneOf returns the same keys, as one of so many equal shares of a larger fleet. Its tasks are dealt to
+// the shares in turn, from the hottest down, so each is written as often as it would be in the whole.
+func (f Fleet) AsOneOf(shares int) *Fleet {
+	f.shares = shares
+	return &f
+}
+
 // WithFirstValuesWithin returns the same keys, with their first values cut to the greatest length at which they
 // come to no more than so many bytes, or to the least length that a value has. Every later write is whole.
 func (f Fleet) WithFirstValuesWithin(bytes int64) *Fleet {

@@ -105,7 +105,7 @@ func (t *Traffic) NextWrite() Key {
 }
 
 func (t *Traffic) task() Key {
-	return t.fleet.task(t.zipf(t.fleet.machines*t.fleet.tasks, zipfOffset))
+	return t.fleet.task(t.zipf(t.fleet.machines*t.fleet.tasks, zipfOffset/float64(max(1, t.fleet.shares))))
 }
 
 // zipf draws a number below n. The likeliest ones are scattered.

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/bench/internal/system"
+	"github.com/cairn-kv/cairn/bench/internal/trace"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+)
+
+func sampleCommand() *cobra.Command {
+	var metrics, device string
+	cmd := &cobra.Command{
+		Use:   "sample FILE",
+		Short: "Trace this machine's processors, network and disk, and its node's metrics, each second until it is stopped",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := trace.Create(args[0])
+			if err != nil {
+				return err
+			}
+			for ctx := cmd.Context(); ctx.Err() == nil && err == nil; _ = wait.Sleep(ctx, time.Second) {
+				s := &trace.Sample{At: time.Now()}
+				if s.Values, err = system.MachineCounters(device); err == nil {
+					addMetrics(ctx, metrics, s.Values)
+					w.Write(trace.Line{Sample: s})
+				}
+			}
+			return errors.Join(err, w.Close())
+		},
+	}
+	cmd.Flags().StringVar(&metrics, "metrics", "http://127.0.0.1:2381/metrics", "the node's metrics")
+	cmd.Flags().StringVar(&device, "interface", "", "the network interface to count (default: all but loopback)")
+	return cmd
+}
+
+// addMetrics leaves out the buckets of histograms. A node that is down has none.
+func addMetrics(ctx context.Context, url string, values map[string]float64) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil && value != 0 && value-value == 0 && !strings.Contains(name, "_bucket{") { // JSON has no infinity
+			values[name] = value
+		}
+	}
+}
