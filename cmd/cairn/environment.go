@@ -36,7 +36,7 @@ func plainName(variable string) string {
 // like none may be some script's, so it is only mentioned.
 func checkEnvironment(cmd *cobra.Command) error {
 	known := map[string]bool{}
-	for _, other := range cmd.Root().Commands() {
+	for _, other := range append(slices.Clone(cmd.Root().Commands()), cmd) {
 		other.Flags().VisitAll(func(f *pflag.Flag) { known[variableOf(f)] = true })
 	}
 	for _, setting := range os.Environ() {

@@ -16,10 +16,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -93,6 +95,11 @@ func describeCommand(page *strings.Builder, cmd *cobra.Command) {
 		}
 		fmt.Fprintf(page, "| `%s` | %s | %s |\n", strings.TrimSpace("--"+f.Name+" "+kind), value, strings.ReplaceAll(usage, "|", `\|`))
 	})
+	for _, sub := range cmd.Commands() {
+		if sub.LocalFlags().HasAvailableFlags() {
+			describeCommand(page, sub)
+		}
+	}
 }
 
 const metricsIntroduction = `A node serves these at /metrics on its HTTP port and [its client port](../operate/monitoring.md#etcds-alerts-and-dashboard), with the usual metrics of a Go process.
@@ -130,6 +137,7 @@ func scrapeLeader(t *testing.T) string {
 		State:   store.Empty,
 		Values:  func() history.ValueStats { return history.ValueStats{} },
 		Watches: func() watch.Stats { return watch.Stats{} },
+		Tenants: func() (none [limit.Measures]throttle.Stats) { return none },
 		Usage:   func() []quota.Usage { return make([]quota.Usage, len(quota.Defaults)) },
 	})
 	response, err := http.Get("http://" + port.Addr().String() + "/metrics")

@@ -25,6 +25,7 @@ const (
 	askLoan
 	askServes
 	askLoad
+	tellSpending
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -60,6 +61,11 @@ func (c *calls) meterOf(name string) activity.Source {
 		}
 		return activity.DecodeReading(answer)
 	}
+}
+
+// TellSpending implements throttle.Peers.
+func (c *calls) TellSpending(ctx context.Context, name string, news []byte) {
+	_, _ = c.transport.Call(ctx, name, append([]byte{tellSpending}, news...)) // the next news makes up for it
 }
 
 // findChunk returns a chunk's object from this node or any other, or else nil.
@@ -173,6 +179,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		if seconds := r.Uvarint(); r.Finish() == nil {
 			answer = c.API.Meter.Read(int(min(seconds, activity.SecondsMax))).Encode()
 		}
+	case tellSpending:
+		c.API.Throttle.Hear(question[1:])
 	case askServes:
 		answer = codec.AppendBool(nil, (*member)(c).serves())
 	case askStays:

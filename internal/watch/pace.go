@@ -38,6 +38,18 @@ func (p rateClass) slower() rateClass { return max(p, min(p+1, slow)) }
 
 func (p rateClass) share() share { return rateClasses[p].share }
 
+// HoldBack says that the stream's sender makes it wait on purpose, until end is called. No pass waits for such a stream.
+func (s *Stream) HoldBack() (end func()) {
+	set := func(held bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.heldBack, s.heldBackAt = held, time.Now()
+		s.uncharge(0) // which wakes a pass that has begun to wait
+	}
+	set(true)
+	return func() { set(false) }
+}
+
 // waitBudget say how much longer a pass will wait for each stream that has held it up.
 type waitBudget map[*Stream]streamWait
 
@@ -52,6 +64,10 @@ func (a waitBudget) await(ctx context.Context, s *Stream, p rateClass) bool {
 	if s.closed || s.awaitsMemory || !s.full(p.share()) {
 		defer s.mu.Unlock()
 		return s.closed || !s.awaitsMemory
+	}
+	if s.heldBack || time.Since(s.heldBackAt) < patience {
+		s.mu.Unlock()
+		return false
 	}
 	sent, since, shrunk := s.sent, s.sendingSince, s.nextSent()
 	s.mu.Unlock()

@@ -18,6 +18,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -79,7 +80,6 @@ func TestALeaseWithVeryLongKeysEndsWithinTheMemory(t *testing.T) {
 }
 
 func TestOneUserCannotFillTheQuotaForAnother(t *testing.T) {
-	known.Bug(t, "N23", "the other user was refused: .*space exceeded")
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--quota-backend-bytes", "16MiB"}})
 	ctx, root := clustertest.Context(t), clustertest.Client(t, c.Endpoints()...)
 	for _, name := range []string{"root", "greedy", "modest"} {
@@ -89,6 +89,7 @@ func TestOneUserCannotFillTheQuotaForAnother(t *testing.T) {
 		_, granted := root.UserGrantRole(ctx, name, name)
 		must(t, errors.Join(added, made, permitted, granted))
 	}
+	cairn(t, "limit", "set", "--endpoints", c.Endpoints()[0], patiently, "--prefix", "modest", "--reserve", "1MB")
 	_, err := root.AuthEnable(ctx)
 	must(t, err)
 	signIn := func(name string) *clientv3.Client {
@@ -106,6 +107,10 @@ func TestOneUserCannotFillTheQuotaForAnother(t *testing.T) {
 	if _, err := signIn("modest").Put(ctx, "modest", strings.Repeat("v", 2<<10)); err != nil {
 		t.Error("the other user was refused:", err)
 	}
+	session, err := concurrency.NewSession(signIn("root"))
+	must(t, err)
+	defer session.Close()
+	must(t, concurrency.NewElection(session, "unreserved").Campaign(ctx, "scheduler"))
 }
 
 func TestCallersThatNeverReadKeepNoLargeResponseWaitingAtAProxy(t *testing.T) {

@@ -13,13 +13,16 @@ import (
 
 const prefixes = "KMGT"
 
-var pattern = regexp.MustCompile(`^([-+]?\d+(?:\.\d+)?(?:[eE]\+?\d\d?)?) *([A-Za-z]*)$`)
+var pattern = regexp.MustCompile(`^([-+]?(?:\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.\d+)?(?:[eE]\+?\d\d?)?) *([A-Za-z]*)$`)
 
 // Format returns text that Parse reads as exactly bytes.
 func Format(bytes int64) string {
 	for power := len(prefixes); power > 0; power-- {
 		if unit := int64(1) << (10 * power); bytes > 0 && bytes%unit == 0 {
 			return fmt.Sprintf("%d%ciB", bytes/unit, prefixes[power-1])
+		}
+		if unit := int64(math.Pow10(3 * power)); bytes >= 10_000 && bytes%unit == 0 {
+			return fmt.Sprintf("%d%cB", bytes/unit, prefixes[power-1])
 		}
 	}
 	return strconv.FormatInt(bytes, 10)
@@ -31,7 +34,7 @@ func Parse(text string) (int64, error) {
 	if parts == nil || unitBytes(parts[2]) == 0 {
 		return 0, errors.New("write a size as in 512MiB, 8Gi or 8G, or as a number of bytes")
 	}
-	number, _ := new(big.Rat).SetString(parts[1]) // it takes all that the pattern does
+	number, _ := new(big.Rat).SetString(strings.ReplaceAll(parts[1], ",", "")) // it takes all that the pattern does
 	number.Mul(number, big.NewRat(unitBytes(parts[2]), 1))
 	bytes := new(big.Int).Quo(number.Num(), number.Denom())
 	switch {

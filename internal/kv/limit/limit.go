@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -42,6 +44,17 @@ const (
 var MeasureNames = [Measures]string{"bytes", "keys", "reserve", "writes", "written-bytes", "read-bytes"}
 
 func (m Measure) String() string { return MeasureNames[m] }
+
+// ParseMeasure takes one of MeasureNames.
+func ParseMeasure(name string) (Measure, error) {
+	if i := slices.Index(MeasureNames[:], name); i >= 0 {
+		return Measure(i), nil
+	}
+	return 0, fmt.Errorf("%q is not one of %s", name, strings.Join(MeasureNames[:], ", "))
+}
+
+// IsCount reports whether m counts something other than bytes.
+func (m Measure) IsCount() bool { return m == Keys || m == Writes }
 
 // IsRate reports whether m is an amount for each second.
 func (m Measure) IsRate() bool { return m >= Writes }
@@ -127,6 +140,9 @@ type Change struct {
 	// ForMillis, unless it is 0, is how long the new amounts last. The lasting ones that they replace then come back.
 	ForMillis int64
 }
+
+// OnlyRemoves reports whether c sets no bound.
+func (c *Change) OnlyRemoves() bool { return slices.Max(c.Amounts[:]) <= 0 }
 
 // Validate returns an error that names the flag of `cairn limit`.
 func (c *Change) Validate() error {

@@ -129,7 +129,7 @@ func (s *Set) Decide(c *Change, keys Keyspace, now int64) (Limit, error) {
 	l := before
 	c.applyTo(&l, now)
 	switch {
-	case l == before && slices.Max(c.Amounts[:]) <= 0:
+	case l == before && c.OnlyRemoves():
 		return l, ErrNoLimit
 	case !found && len(s.All()) >= SubjectsMax:
 		return l, ErrTooMany

@@ -17,7 +17,8 @@ func Text(name string) string {
 	return name
 }
 
-func bytesText(n float64) string {
+// BytesText returns a size to about three figures.
+func BytesText(n float64) string {
 	units := []string{"B", "kB", "MB", "GB", "TB"}
 	for ; n >= 1000 && len(units) > 1; units = units[1:] {
 		n /= 1000
@@ -46,7 +47,7 @@ func (t Top) WriteTable(w io.Writer) error {
 		}
 		for i, r := range rows {
 			fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\t  %s\n",
-				numberText(r.Writes), bytesText(r.BytesWritten), numberText(r.Reads), bytesText(r.BytesRead), numberText(r.Events), r.Lag, r.Name)
+				numberText(r.Writes), BytesText(r.BytesWritten), numberText(r.Reads), BytesText(r.BytesRead), numberText(r.Events), r.Lag, r.Name)
 			if i == len(rows)-1 {
 				fmt.Fprintln(out, "\t\t\t\t\t\t")
 			}
@@ -70,7 +71,7 @@ func (u Usage) WriteTable(w io.Writer) error {
 	fmt.Fprintln(out, "BYTES\tKEYS\t  PREFIX")
 	u.Total.Prefix = fmt.Sprintf("all under %s, at revision %d", u.Total.Prefix, u.Revision)
 	for _, s := range append([]Share{u.Total}, u.Prefixes...) {
-		fmt.Fprintf(out, "%s\t%d\t  %s\n", bytesText(float64(s.Bytes)), s.Keys, s.Prefix)
+		fmt.Fprintf(out, "%s\t%d\t  %s\n", BytesText(float64(s.Bytes)), s.Keys, s.Prefix)
 	}
 	if u.MayBeStale {
 		fmt.Fprintln(out, "No leader has confirmed that revision to be the newest.")

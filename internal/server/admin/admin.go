@@ -25,11 +25,13 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -87,7 +89,8 @@ type Sources struct {
 	Values  func() history.ValueStats
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
-	Queue   func() quota.GateStats // may be nil
+	Queue   func() quota.GateStats                // may be nil
+	Tenants func() [limit.Measures]throttle.Stats // may be nil
 	Records func(ctx context.Context) ([]head.Node, error)
 	// Calls, unless it is nil, counts the clients' calls.
 	Calls func() []grpcserver.Counts

@@ -7,7 +7,9 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/version"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 )
 
 // gauges are the metrics that cost nothing between scrapes: they are read off a view.
@@ -91,6 +93,9 @@ func (out emitter) bucket(v *nodeState) {
 
 func (out emitter) limits(v *nodeState) {
 	out.queue(v.queue)
+	if v.tenants != nil {
+		out.tenants(v.tenants())
+	}
 	for r, u := range v.usage {
 		flag := quota.Resource(r).Flag()
 		out.labelled("limit", "The limits on clients, by flag. One address may have three quarters.", float64(u.Limit), "flag", flag)
@@ -142,6 +147,16 @@ func oneIf(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (out emitter) tenants(all [limit.Measures]throttle.Stats) {
+	for m, stats := range all {
+		measure := prometheus.Labels{"measure": limit.MeasureNames[m]}
+		out.emit(prometheus.GaugeValue, "tenant_limits", "Limits that `cairn limit` has set.", float64(stats.Bounds), measure)
+		out.emit(prometheus.GaugeValue, "tenant_used_ratio", "The largest share that is used of any such limit.", stats.ShareMax, measure)
+		out.emit(prometheus.CounterValue, "tenant_slowed_total", "Calls, and messages of streams, that have waited for such a limit.", float64(stats.Slowed), measure)
+		out.emit(prometheus.CounterValue, "tenant_refused_total", "Calls that such a limit has refused.", float64(stats.Refused), measure)
+	}
 }
 
 func (out emitter) queue(q quota.GateStats) {

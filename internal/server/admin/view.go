@@ -7,10 +7,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/version"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -30,6 +32,7 @@ type nodeState struct {
 	watches watch.Stats
 	usage   []quota.Usage
 	queue   quota.GateStats
+	tenants func() [limit.Measures]throttle.Stats
 
 	calls            func() []grpcserver.Counts
 	history          func() history.Memory
@@ -70,6 +73,7 @@ func (s *Server) currentState() *nodeState {
 		if sources.Queue != nil {
 			v.queue = sources.Queue()
 		}
+		v.tenants = sources.Tenants
 		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
 		if sources.Checkpoint != nil {
 			v.checkpointBytes, v.heldLogBytes = sources.Checkpoint()

@@ -41,7 +41,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := validateRange(r); err != nil {
 		return nil, err
 	}
-	return s.readRange(ctx, r, false, s.loadToSend)
+	return s.readAtRate(ctx, r, false)
 }
 
 // readRange answers r. synced says that this node has made sure already that its state is linearizable.
@@ -153,6 +153,9 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	begun := false
 	send := func(part *pb.RangeResponse) error {
 		begun = true
+		if err := s.payForPart(stream.Context(), r, part); err != nil {
+			return err
+		}
 		if resumable {
 			part.Header = s.header(revision)
 		}
@@ -286,7 +289,7 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 		return nil, err
 	}
 	if !requestid.Writes(r) {
-		return s.query(ctx, r, serializable(r))
+		return s.queryAtRate(ctx, r)
 	}
 	c := store.Command{Kind: store.KindTxn, Txn: r, Revision: revision}
 	if err := s.checkWritingTxn(ctx, &c, ops); err != nil {
@@ -339,6 +342,7 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	var response *pb.TxnResponse
 	if !refused {
 		if response, err = s.awaitTurnToLose(ctx, w, r, v); response != nil || err != nil {
+			s.payForResponse(ctx, r, response)
 			return response, err
 		}
 		response, err = s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
@@ -363,6 +367,7 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	case err != nil:
 		return nil, readError(err)
 	}
+	s.payForResponse(ctx, r, response)
 	return response, nil
 }
 

@@ -80,6 +80,7 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 		return nil
 	}
 	cost, cheap := s.costOfWrite(&w.write.Command)
+	cheap = cheap && s.payForWrite(ctx, &w.write) == nil
 	if w.write.Command.Fold() {
 		w.request = &w.write.Command
 	}
@@ -231,5 +232,5 @@ func (r *promptRead) respond(ctx context.Context) (any, error) {
 	if _, err := r.server.endTrip(ctx, &r.trip); err != nil {
 		return nil, syncError(err)
 	}
-	return r.server.readRange(ctx, &r.request, true, r.server.loadToSend)
+	return r.server.readAtRate(ctx, &r.request, true)
 }

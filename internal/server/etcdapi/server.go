@@ -27,11 +27,13 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/rivals"
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -73,6 +75,8 @@ type Options struct {
 	// Meter, if not nil, is the one to run and feed. MeterOf, if not nil, reads another node's.
 	Meter   *activity.Meter
 	MeterOf func(node string) activity.Source
+	// Throttle, if not nil, is the one to keep the rates with.
+	Throttle *throttle.Throttle
 	// LogsNoNames keeps keys and users out of that log.
 	LogsNoNames bool
 	// NeedsCertificate says that TLS turns away a client without one.
@@ -106,6 +110,7 @@ type Server struct {
 	hub     *watch.Hub
 
 	meter    *activity.Meter
+	throttle *throttle.Throttle
 	slowLog  *activity.SlowLog
 	operator operatorService
 
@@ -156,6 +161,8 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	}
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.meter, s.slowLog, s.operator = cmp.Or(o.Meter, activity.NewMeter()), activity.NewSlowLog(), newOperatorService(s)
+	s.throttle = cmp.Or(o.Throttle, throttle.New())
+	s.throttle.Follow(func() *limit.Set { return s.limits().Set() })
 	s.Frontend = frontend.New(frontend.Options{
 		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone,
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 	"github.com/cairn-kv/cairn/internal/server/workarounds"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -99,6 +100,7 @@ type watchSender struct {
 	header  pb.ResponseHeader
 	encoded []byte
 	pieces  [][]byte
+	demand  throttle.Demand
 }
 
 // piecesKeptMax bounds the memory that an idle stream keeps from a large response.
@@ -109,17 +111,25 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 	if r.Canceled && (r.Created || r.Reason != "" || r.Damage != nil) || r.Created && w.workarounds.CountsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
 		return false
 	}
+	demand := w.demandOf(r)
+	if !demand.MayGo() {
+		return false
+	}
 	defer w.clearPieces()
 	w.encodeHead()
 	w.pieces, _, _ = w.stream.AppendEvents(w.ctx, w.pieces, r.Events)
 	sent := w.TryWrite(w.pieces...)
 	if sent {
+		demand.Pay()
 		w.meterEvents(r)
 	}
 	return sent
 }
 
 func (w *watchSender) send(r *watch.Response) error {
+	if err := w.payForEvents(r); err != nil {
+		return err
+	}
 	first := w.createdAt.IsZero()
 	err := w.fillHead(r)
 	if err == nil && first {

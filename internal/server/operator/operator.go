@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/server/throttle"
 )
 
 // Service is the service's name.
@@ -21,15 +22,18 @@ const Service = "cairn.Operator"
 // A Method is the name of one of the service's methods.
 type Method[Request, Response any] string
 
-// The methods. None changes anything.
+// The methods. Each that changes something is named in requestid.TakesID.
 const (
 	Top    Method[activity.TopRequest, activity.Top]     = "Top"
 	Usage  Method[activity.UsageRequest, activity.Usage] = "Usage"
 	Status Method[struct{}, status.Cluster]              = "Status"
+
+	ChangeLimit Method[LimitChange, throttle.Report] = "ChangeLimit"
+	ListLimits  Method[LimitQuery, throttle.Report]  = "ListLimits"
 )
 
 // Names lists the methods.
-var Names = []string{string(Top), string(Usage), string(Status)}
+var Names = []string{string(Top), string(Usage), string(Status), string(ChangeLimit), string(ListLimits)}
 
 // Path returns the method's path.
 func (m Method[_, _]) Path() string { return "/" + Service + "/" + string(m) }

@@ -7,12 +7,15 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
@@ -32,6 +35,8 @@ func refusal(err error) string {
 		return "without its lease"
 	case errors.Is(err, rpctypes.ErrNoSpace): // later changes may make room
 		return "refused by a store that was full"
+	case status.Code(err) == codes.ResourceExhausted && strings.HasSuffix(err.Error(), rpctypes.ErrNoSpace.Error()):
+		return "refused by a limit on its prefix"
 	case errors.Is(err, rpctypes.ErrTooManyOps):
 		return "too many operations, with its compare, for the nodes' --max-txn-ops"
 	// A request that is far too large is refused by gRPC, before etcd's API sees it.
@@ -39,6 +44,11 @@ func refusal(err error) string {
 		return "too large, with its compare, for the nodes' --max-request-bytes"
 	}
 	return ""
+}
+
+// isOverRate reports whether a rate that an operator has set has refused a write.
+func isOverRate(err error) bool {
+	return requestid.IsRefused(err) && strings.HasSuffix(err.Error(), rpctypes.ErrTooManyRequests.Error())
 }
 
 // Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
@@ -62,6 +72,10 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		}
 		response, err := p.write(ctx, batch)
 		switch why := refusal(err); {
+		case isOverRate(err): // it has waited at the node, unless many others do
+			if err = wait.Sleep(ctx, time.Second); err == nil {
+				continue
+			}
 		case why != "" && len(batch) > 1:
 			keys = len(batch) / 2
 			continue
