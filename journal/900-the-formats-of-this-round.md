@@ -132,7 +132,7 @@ As built, it gets whole entries and turns full in place, and every node keeps a 
   The cause needs no field of its own: an entry that ends a key lease says whether it expired, and any other is a put or a deletion.
 - A change to a user or a role is logged as that change. Whole users and roles remain, for snapshots and old entries.
 - **Limits and reserves are effects,** so they outlive failovers, snapshots and restores. What a prefix uses is derived from the keys, and is not stored.
-- **Settings that `cairn set` changes are in the head,** beside `keep`, since a node needs them before it has a state. They win over the flags until they are unset.
+- **Settings that `cairn set` changes are in the head,** beside `keep`, since a node needs them before it has a state. They win over the flags until they are unset. As built, they are an effect: [1180](1180-settings-while-it-runs.md).
 - A forwarded request has its caller and the time that it has left, for the leader's queue. A proxy names its own client.
 
 ## Times

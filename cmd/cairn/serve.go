@@ -38,6 +38,7 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			outliveHangups(logger)
+			cfg.Host.LogLevel = &logs.level
 			if err := completeConfig(&cfg, cmd.Flags()); err != nil {
 				return err
 			}

@@ -61,7 +61,6 @@ type Config struct {
 	MemoryBytes int64
 	QuotaBytes  int64
 	budget      budget
-	given       Given
 
 	CacheBytes int64
 	Protocol   protocol.Config // Self is filled in at start

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket/file"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
@@ -30,12 +31,13 @@ type Given struct{ Name, Replicas, FlushInterval, Retention, RestorePeriod, Dele
 
 // FillDefaults sets the defaults that depend on whether the node is a single one, or a light one.
 func (c *Config) FillDefaults(given Given) {
-	if c.given = given; !given.Name {
+	if !given.Name {
 		if c.Name = FirstRunName; c.Bucket != "" {
 			c.Name, _ = os.Hostname() // if there is none, the empty name is refused
 		}
 	}
 	p := &c.Protocol
+	p.LeftOut = protocol.LeftOut{Retention: !given.Retention, RestorePeriod: !given.RestorePeriod, DeleteGrace: !given.DeleteGrace}
 	if !given.Replicas && (c.Bucket == "" || p.ConfirmFromDisk) {
 		p.Replicas = 1
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 
@@ -15,6 +16,8 @@ type Host struct {
 	TuneRuntime bool
 	// Deathwatch needs a main function that calls fastclose.RunIfWatcher.
 	Deathwatch bool
+	// LogLevel, unless it is nil, is that of the node's logger, for `cairn set` to change.
+	LogLevel *slog.LevelVar
 	// Routes, unless it is nil, adds to the HTTP port.
 	Routes func(*http.ServeMux)
 

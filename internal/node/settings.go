@@ -1,11 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 )
 
 const (
@@ -15,23 +19,41 @@ const (
 	undecidedWarningDelay = 10 * time.Second
 )
 
-// keepLongerPeriods has a flag that was left out ask for the cluster's value, if that is longer than the default.
-// So only a flag that is given can shorten the history.
-func (c *Config) keepLongerPeriods(keep head.Keep) {
-	if !keep.Decided {
-		return
+// followOverrides logs what `cairn set` has overridden, at the start and after each change, and keeps to its log level.
+func (p *deps) followOverrides(ctx context.Context) {
+	level := cmp.Or(p.Host.LogLevel, new(slog.LevelVar))
+	own := level.Level()
+	defer level.Set(own)
+	for p.history.Current() == nil {
+		if wait.Sleep(ctx, tickInterval) != nil {
+			return
+		}
 	}
-	asked := &c.Protocol.Periods
-	longest := asked.Longest(keep.Periods)
-	if !c.given.Retention {
-		asked.Retention = longest.Retention
+	var known setting.Values
+	for {
+		if overrides := p.history.Current().Overrides(); overrides != known {
+			level.Set(slog.Level(overrides.Or(setting.LogLevel, int64(own))))
+			p.logOverrides(ctx, overrides)
+			known = overrides
+		}
+		if wait.Sleep(ctx, time.Second) != nil {
+			return
+		}
 	}
-	if !c.given.RestorePeriod {
-		asked.RestorePeriod = longest.RestorePeriod
+}
+
+// logOverrides does so at any level, so that a log tells why it has gone quiet.
+func (p *deps) logOverrides(ctx context.Context, overrides setting.Values) {
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "`cairn set` overrides these flags on every node, until they are unset", 0)
+	for n := range setting.Count {
+		if value, ok := overrides.Get(n); ok {
+			line.Add(n.String(), n.Format(value))
+		}
 	}
-	if !c.given.DeleteGrace {
-		asked.DeleteGrace = longest.DeleteGrace
+	if line.NumAttrs() == 0 {
+		line.Message = "`cairn set` no longer overrides any flag"
 	}
+	_ = p.logger.Handler().Handle(ctx, line) // as the logger drops its errors
 }
 
 // logSettings logs, until ctx ends, while this node's flags are not the ones in force.
@@ -54,7 +76,10 @@ func (m *member) logSettings(ctx context.Context) {
 			m.logger.Warn("the cluster keeps all its history, whatever --retention says, until more of its nodes are running; " +
 				"if they are gone for good, see docs/operate/settings.md")
 		}
-		differences := s.Head.Differences(m.Protocol.Settings())
+		differences := slices.DeleteFunc(s.Head.Differences(s.Asks), func(d head.Difference) bool {
+			name, _ := setting.ParseName(d.Flag)
+			return m.history.Current().Overrides().Has(name)
+		})
 		if slices.Equal(differences, logged) && now.Before(remindAt) {
 			return
 		}

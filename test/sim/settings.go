@@ -4,6 +4,9 @@ import (
 	"cmp"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/setting"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // drawRollout gives one run in five other settings, to roll out and back while the faults last.
@@ -25,7 +28,7 @@ func (p *plan) settings() head.Settings {
 // settings returns those that n's next process asks for.
 func (n *node) settings() head.Settings { return *cmp.Or(n.flags, new(n.w.settings())) }
 
-// beginRollouts switches all nodes between the two sets of settings, by restarts that wait for nothing.
+// beginRollouts switches all nodes between the two sets of settings, by restarts that wait for nothing, or else by `cairn set`.
 func (w *world) beginRollouts() {
 	if w.rollout.Replicas == 0 {
 		return
@@ -42,9 +45,12 @@ func (w *world) beginRollouts() {
 		}
 		w.say("", "A ROLLOUT of %+v", flags)
 		spread := pick(w.dice, 200*ms, 2*second)
+		bySet := w.chance(0.3)
 		for _, n := range w.nodes {
 			w.later(w.about(spread), func() {
-				if len(w.kinds) > 0 {
+				if len(w.kinds) > 0 && bySet {
+					n.override(flags)
+				} else if len(w.kinds) > 0 {
 					n.restartWith(flags, w.chance(0.5))
 				}
 			})
@@ -62,6 +68,34 @@ func (w *world) endRollouts() {
 			n.restartWith(nil, false)
 		}
 	}
+	if w.rollout.Replicas != 0 {
+		w.keepUnsetting()
+	}
+}
+
+// keepUnsetting takes away every override, also one that is still on its way.
+func (w *world) keepUnsetting() {
+	for _, p := range w.processes() {
+		if state := p.replica.Committed(); state != nil && state.Overrides() != (setting.Values{}) {
+			p.node.override(nil)
+		}
+	}
+	w.after(second, w.keepUnsetting)
+}
+
+// override asks n, if it runs, to set all of those settings, or to unset all if there are none.
+func (n *node) override(s *head.Settings) {
+	c, _ := setting.ParseChange(nil, []string{"replicas", "retention", "restore-period", "delete-grace", "outage-lease"})
+	if s != nil {
+		c = setting.Change{Set: setting.InForce(&head.Head{Replicas: s.Replicas, Keep: head.Keep{Periods: s.Periods, Decided: true}})}
+	}
+	if p := n.process; p != nil && p.replica != nil {
+		p.set(c, func(store.Result, error) {})
+	}
+}
+
+func (p *process) set(c setting.Change, end func(store.Result, error)) {
+	p.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindSet, Set: &c}}), requestTimeout, end)
 }
 
 // restartWith changes n's flags, and restarts it if it is running.

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
@@ -34,8 +35,13 @@ const (
 	KindJump                    // Revision: skip ahead to it, unless the store is there already
 	KindImport                  // Import
 	KindLimit                   // Limit
+	KindSet                     // Set
 	kindEnd
 )
+
+func (k Kind) administers() bool {
+	return k == KindCompact || k == KindAuth || k == KindLimit || k == KindSet
+}
 
 // These are added to KindTxn on the wire.
 const (
@@ -61,6 +67,7 @@ type Command struct {
 	Wall     int64 // the sender's time, in Unix milliseconds
 	Import   *Import
 	Limit    *limit.Change
+	Set      *setting.Change
 
 	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
 	// plainBytes is 0 unless Txn's values are packed (see packed.go), and is then what TxnBytes was before.
@@ -100,7 +107,7 @@ func (c Command) Size() int {
 		_, bytes := c.Import.weigh()
 		return bytes
 	}
-	if c.Kind == KindAuth || c.Kind == KindRenew || c.Kind == KindLimit {
+	if c.Kind == KindAuth || c.Kind == KindRenew || c.Kind == KindLimit || c.Kind == KindSet {
 		return len(c.Append(nil))
 	}
 	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + c.TxnBytes()
@@ -140,6 +147,9 @@ func (c Command) Append(b []byte) []byte {
 	}
 	if c.Kind == KindLimit {
 		return c.Limit.Append(b)
+	}
+	if c.Kind == KindSet {
+		return c.Set.Append(b)
 	}
 	if c.Kind == KindTokens {
 		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
@@ -204,6 +214,8 @@ func DecodeCommand(b []byte) (Command, error) {
 		c.Import = readImport(&r)
 	case c.Kind == KindLimit:
 		c.Limit = limit.ReadChange(&r)
+	case c.Kind == KindSet:
+		c.Set = setting.ReadChange(&r)
 	case c.Kind == KindTokens:
 		c.Wall = readInt(&r)
 		c.Tokens = auth.ReadTokenRecords(&r)

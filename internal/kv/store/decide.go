@@ -89,13 +89,13 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace, Limit: passed}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && fx.policyChange == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0 && len(fx.limits) == 0
+	unchanged := !v.Wrote && !fx.changeState()
 	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil
 	}
-	// Only root can compact, or change users or limits, and may be doing so to end a flood.
-	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth || p.Command.Kind == KindLimit)
+	// Only root can compact, or change users, limits or settings, and may be doing so to end a flood.
+	administers := !unchanged && p.Command.Kind.administers()
 	if identified && !v.Wrote && !administers && !s.requests.budgets.hasRoom(fx.id.Owner, v) {
 		if fences {
 			return Result{Revision: v.Revision, Refusal: TooOld}, nil
@@ -184,6 +184,8 @@ func (s *State) evaluate(quota Quota, caller auth.Caller, c *Command, operands *
 		v.Refusal = s.administer(quota, c.Auth, fx)
 	case KindLimit:
 		v.Refusal = s.changeLimit(c.Limit, now, fx)
+	case KindSet:
+		s.override(c.Set, fx)
 	case KindTokens:
 		s.recordTokens(c, now, fx)
 	case KindImport:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
@@ -26,6 +27,7 @@ type effects struct {
 	tokens    []auth.TokenRecord
 	source    Source // zero if it stays
 	limits    []limit.Limit
+	overrides *setting.Values // all of them, or nil if they stay
 
 	policyChange *auth.Change
 	expires      bool // the leases that end have run out, and were not revoked
@@ -43,15 +45,22 @@ const (
 	tagDigest
 	tagActiveLease
 	tagSource
-	tagSight  = 14
-	tagAuthor = 15
-	tagLimit  = 24
+	tagSight     = 14
+	tagAuthor    = 15
+	tagLimit     = 24
+	tagOverrides = 25
 )
 
 const (
 	tagPolicyChange = iota + 16
 	tagLeaseExpiry
 )
+
+// changeState reports whether a command's effects are more than its receipt.
+func (fx *effects) changeState() bool {
+	return fx.compacts || len(fx.leases) > 0 || fx.policy != nil || fx.policyChange != nil || len(fx.tokens) > 0 ||
+		fx.source.Cluster != 0 || len(fx.limits) > 0 || fx.overrides != nil
+}
 
 func (fx *effects) append(b []byte) []byte {
 	if !fx.id.IsZero() {
@@ -98,6 +107,9 @@ func (fx *effects) append(b []byte) []byte {
 	for i := range fx.limits {
 		b = fx.limits[i].Append(append(b, tagLimit))
 	}
+	if fx.overrides != nil {
+		b = fx.overrides.Append(append(b, tagOverrides))
+	}
 	return b
 }
 
@@ -130,6 +142,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.tokens = auth.ReadTokenRecords(&r)
 		case tagSource:
 			fx.source = Source{r.Uvarint(), readInt(&r)}
+		case tagOverrides:
+			fx.overrides = new(setting.ReadValues(&r))
 		case tagLimit:
 			fx.limits = append(fx.limits, limit.Read(&r))
 		default:
@@ -163,6 +177,9 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.source.Cluster != 0 {
 		s.source = fx.source
+	}
+	if fx.overrides != nil {
+		s.overrides = fx.overrides
 	}
 	if len(fx.limits) > 0 {
 		s.limits = s.limits.With(fx.limits, s)

@@ -42,7 +42,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 	}
 
 	// The rest is written as the effects that would bring it about.
-	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all(), source: s.source, limits: s.limits.Set().All()}
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all(), source: s.source, limits: s.limits.Set().All(), overrides: s.overrides}
 	for l := range s.Leases() {
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
 	}

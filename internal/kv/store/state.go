@@ -19,6 +19,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
 )
@@ -45,6 +46,7 @@ type State struct {
 	memory     int64 // what the keys count as against Quota.MemoryBytes
 	places     int64 // the placeBytes of all
 	limits     *limit.Table
+	overrides  *setting.Values
 	leases     leaseTable
 	requests   requestTable
 	vacancies  vacancyTable

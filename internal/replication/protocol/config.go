@@ -15,6 +15,7 @@ type Config struct {
 	// Replicas and Periods are what this process asks for. Those in force are the head's: see settings.go.
 	Replicas int
 	Periods  head.Periods
+	LeftOut  LeftOut
 	// ConfirmFromDisk has this process be the only voter while it is alone, and Replicas is 1. See alone.go.
 	ConfirmFromDisk bool
 	Lock            DirLock

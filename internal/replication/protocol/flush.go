@@ -161,7 +161,8 @@ func (l *leader) updateHead(urgent bool) {
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
 	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= chunksForAHead || l.head.Tip.Index < l.awaited && l.awaited <= tip
 	asked := l.rehearsedOver == l.head.Counter
-	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
+	hasNews := uploaded+amended > 0 || l.changesPeriods()
+	if !changed && !asked && !(hasNews && rested) && l.now < l.lastPut+l.head.Lease/3 {
 		return
 	}
 	if l.mustCheck() {
@@ -170,9 +171,7 @@ func (l *leader) updateHead(urgent bool) {
 	}
 
 	next, before := l.head.Head, l.head.Settings()
-	if !l.bound() || l.agreement.keep.OutageLease == next.Keep.OutageLease {
-		next.Keep = l.agreement.keep
-	}
+	next.Keep = l.nextKeep()
 	next.Manifest = next.Extend(run[:uploaded])
 	for _, a := range l.amendments[:amended] {
 		next.Manifest = next.Amend(a.Amendment)

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 )
 
 // The cluster's settings are in the head. Each follower tells the leader which it asks for,
 // and the leader changes one only when the whole cluster is present and all ask for the same value.
+// An override, which `cairn set` has put in the log, takes the place of every node's flag and waits for none.
 //
 // Agreement protects against wrong flags, and plays no part in the safety of a new quorum.
 // That rests on one rule: Replicas changes only in a put that leaves the head without voters.
@@ -27,9 +29,54 @@ type agreement struct {
 	proposedAt MonoTime
 }
 
-// Settings returns those that this process asks for.
-func (c *Config) Settings() head.Settings {
-	return head.Settings{Replicas: c.Replicas, Periods: c.Periods}
+// LeftOut says which of a process's periods are only defaults.
+type LeftOut struct{ Retention, RestorePeriod, DeleteGrace bool }
+
+// A wish is what a process asks for, and the overrides that it was worked out from.
+type wish struct {
+	head.Settings
+	overrides setting.Values
+	first     bool
+}
+
+// newWish has a flag that was left out ask for the cluster's value, if that is longer than the default.
+// So only a flag that is given can shorten the history.
+func (c *Config) newWish(keep head.Keep, overrides setting.Values) wish {
+	asked := head.Settings{Replicas: c.Replicas, Periods: c.Periods}
+	if longest := asked.Longest(keep.Periods); keep.Decided {
+		if c.LeftOut.Retention {
+			asked.Retention = longest.Retention
+		}
+		if c.LeftOut.RestorePeriod {
+			asked.RestorePeriod = longest.RestorePeriod
+		}
+		if c.LeftOut.DeleteGrace {
+			asked.DeleteGrace = longest.DeleteGrace
+		}
+	}
+	return wish{Settings: overrides.Over(asked), overrides: overrides}
+}
+
+// firstWish is for a process that has no state yet, and so knows no overrides. A recovery that has lost the head
+// learns from the records how long the outage lease may be, so a new record does not understate it.
+func (c *Config) firstWish(keep head.Keep) wish {
+	w := c.newWish(keep, setting.Values{})
+	w.OutageLease, w.first = max(w.OutageLease, keep.OutageLease), true
+	return w
+}
+
+// updateWish follows the overrides, once there is a state.
+func (m *Machine) updateWish() {
+	if m.restore.needed {
+		return
+	}
+	if overrides, _ := m.app.Overrides(); m.wish.first || overrides != m.wish.overrides {
+		m.wish = m.newWish(m.head.Keep, overrides)
+	}
+	if m.record.Settings != m.wish.Settings {
+		m.record.Settings = m.wish.Settings
+		m.record.Serial++
+	}
 }
 
 // settingsToTell returns this node's settings now and then, so that they ride in few of its Acks.
@@ -38,13 +85,13 @@ func (m *Machine) settingsToTell(s *follower) head.Settings {
 		return head.Settings{}
 	}
 	s.settingsAt = m.now + m.ProgressTimeout
-	return m.Settings()
+	return m.wish.Settings
 }
 
 // askedSettings returns what each node that is present asks for, this one first. It
 // returns nothing while a node that has just arrived has yet to say.
 func (l *leader) askedSettings() []head.Settings {
-	asked := []head.Settings{l.Settings()}
+	asked := []head.Settings{l.wish.Settings}
 	for _, p := range l.peers {
 		switch {
 		case !l.live(p):
@@ -59,16 +106,46 @@ func (l *leader) askedSettings() []head.Settings {
 
 // planSettings works out the agreement.
 func (l *leader) planSettings() {
-	a, asked := &l.agreement, l.askedSettings()
+	a := &l.agreement
 	a.replicas, a.keep = l.head.Replicas, l.head.Keep
+	// The head may have a value from an entry that this leader has yet to commit. Older overrides, or the flags, would undo it.
+	overrides, changing := l.app.Overrides()
+	if changing || !l.opened() {
+		return
+	}
+	l.updateWish()
+	l.planByFlags()
+	planned := overrides.Over(head.Settings{Replicas: a.replicas, Periods: a.keep.Periods})
+	if overrides.Has(setting.OutageLease) && l.stored.Settings.OutageLease != planned.OutageLease {
+		planned.OutageLease = l.head.Keep.OutageLease // until a record tells of it, as one does of any flag
+	}
+	a.replicas, a.keep.Periods = planned.Replicas, planned.Periods
+}
+
+// nextKeep returns that of the next head.
+func (l *leader) nextKeep() head.Keep {
+	if l.bound() && l.agreement.keep.OutageLease != l.head.Keep.OutageLease {
+		return l.head.Keep
+	}
+	return l.agreement.keep
+}
+
+// changesPeriods reports whether the next head has other periods than those in force.
+func (l *leader) changesPeriods() bool {
+	return l.head.Keep.Decided && l.nextKeep().Periods != l.head.Keep.Periods
+}
+
+// planByFlags changes the agreement to what the nodes ask for.
+func (l *leader) planByFlags() {
+	a, asked := &l.agreement, l.askedSettings()
 	if asked == nil || !l.listed {
 		a.proposedAt = l.now
 		return
 	}
 	a.keep.Nodes = max(a.keep.Nodes, len(asked))
-	longest, alike := l.Periods, true
+	longest, alike := l.wish.Periods, true
 	for _, s := range asked {
-		longest, alike = longest.Longest(s.Periods), alike && s.Periods == l.Periods
+		longest, alike = longest.Longest(s.Periods), alike && s.Periods == l.wish.Periods
 	}
 	otherwise := head.Settings{Replicas: a.replicas, Periods: longest}
 	if a.keep.Decided {
@@ -85,7 +162,7 @@ func (l *leader) planSettings() {
 	if len(asked) == known || l.now >= a.proposedAt+absenceMax {
 		a.replicas, a.keep.Periods, a.keep.Decided = a.proposed.Replicas, a.proposed.Periods, true
 	}
-	if a.keep.Decided && len(asked) > 1 && alike && a.keep.Periods == l.Periods {
+	if a.keep.Decided && len(asked) > 1 && alike && a.keep.Periods == l.wish.Periods {
 		a.keep.Seconded = true
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
@@ -97,6 +98,8 @@ type Cluster struct {
 	ReadOnly bool
 	// Quota bounds the live data. Status and Alarm report it, and the leader enforces it.
 	Quota store.Quota
+	// Settings has those that the head has in force.
+	Settings setting.Values
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
 	// CatchingUp says that this node may still lack what was confirmed before it started. It answers nothing meanwhile.

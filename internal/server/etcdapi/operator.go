@@ -50,7 +50,8 @@ func (o operatorService) describe() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
 		ServiceName: operator.Service,
 		Methods: []grpc.MethodDesc{operator.Top.ServedBy(o.top), operator.Usage.ServedBy(o.usage), operator.Status.ServedBy(o.status),
-			operator.ChangeLimit.ServedBy(o.changeLimit), operator.ListLimits.ServedBy(o.listLimits)},
+			operator.ChangeLimit.ServedBy(o.changeLimit), operator.ListLimits.ServedBy(o.listLimits),
+			operator.ShowSettings.ServedBy(o.settings), operator.Set.ServedBy(o.set)},
 	}
 }
 

@@ -30,10 +30,13 @@ const (
 
 	ChangeLimit Method[LimitChange, throttle.Report] = "ChangeLimit"
 	ListLimits  Method[LimitQuery, throttle.Report]  = "ListLimits"
+
+	ShowSettings Method[struct{}, Settings]   = "ShowSettings"
+	Set          Method[SetRequest, Settings] = "Set"
 )
 
 // Names lists the methods.
-var Names = []string{string(Top), string(Usage), string(Status), string(ChangeLimit), string(ListLimits)}
+var Names = []string{string(Top), string(Usage), string(Status), string(ChangeLimit), string(ListLimits), string(ShowSettings), string(Set)}
 
 // Path returns the method's path.
 func (m Method[_, _]) Path() string { return "/" + Service + "/" + string(m) }
