@@ -41,8 +41,10 @@ func (c *clientGate) enter(ctx context.Context, requestBytes int) (leave func(an
 	if deadline, ok := ctx.Deadline(); ok {
 		ticket.Left = quota.Useful(time.Until(deadline))
 	}
-	if gate.Refuses(ticket.Caller, false) || !gate.Await(ctx, ticket) {
-		c.endUse()
+	if refused := gate.Refuses(ticket.Caller, false); refused || !gate.Await(ctx, ticket) {
+		if c.endUse(); !refused && gate.WasHeldUp(ticket) { // which takes a deadline
+			<-ctx.Done()
+		}
 		return nil
 	}
 	return func(answered bool) {

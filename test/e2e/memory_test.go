@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -40,7 +41,7 @@ func inParallel(ctx context.Context, writers, n int, write func(ctx context.Cont
 				switch err := write(ctx, i); {
 				case err == nil:
 					i = int(next.Add(1)) - 1
-				case !errors.Is(err, rpctypes.ErrTooManyRequests):
+				case !errors.Is(err, rpctypes.ErrTooManyRequests) && !requestid.IsRefused(err):
 					return err
 				}
 			}

@@ -29,6 +29,8 @@ type Gate struct {
 	queue          fair.Queue[*Ticket]
 	window         window
 	overload       overload
+	silence        silence
+	lookedAt       time.Time
 	company        fair.Company
 	born           time.Time
 	mixedElsewhere bool
@@ -103,12 +105,13 @@ const (
 	insistence = 3
 	// refusalLeadMax is time enough for a refusal to reach a caller before its deadline.
 	refusalLeadMax = 250 * time.Millisecond
-	// usefulMin is what a failover may take, so a shorter wait is no sign of an overload.
-	usefulMin = 500 * time.Millisecond
+	// After a silence of stallMin, the queue is judged as it is after a takeover.
+	stallMin = 500 * time.Millisecond
 	// A write is stuck once it has taken stuckFactor times what it should.
 	stuckFactor = 4
 	// laneBits puts writes whose costs differ by a factor of about 32 in different lines.
-	laneBits = 6
+	laneBits    = 6
+	expressLane = 1<<fair.LaneBits - 1
 )
 
 // NewGate returns a Gate, which must be tended.
@@ -122,13 +125,34 @@ func NewGate(o GateOptions) *Gate {
 // CallerFor returns the line of a write. A group must be proved, as a user or a connection's address is. A member need not be.
 // Writes of very different costs have different lines, so that a client's own small ones do not wait behind its large ones.
 func CallerFor(group, member string, cost int64) fair.Caller {
-	return fair.Caller{Group: xxhash.Sum64String(group), Member: uint64(uint32(xxhash.Sum64String(member)))<<fair.LaneBits + uint64(min(bits.Len64(uint64(cost))/laneBits, 1<<fair.LaneBits-1))}
+	return fair.Caller{Group: xxhash.Sum64String(group), Member: uint64(uint32(xxhash.Sum64String(member)))<<fair.LaneBits + uint64(min(bits.Len64(uint64(cost))/laneBits, expressLane-1))}
+}
+
+// Express returns a further line of the same caller, for the few writes that others wait for. It gains the caller no greater share.
+func Express(c fair.Caller) fair.Caller {
+	c.Member |= expressLane
+	return c
 }
 
 // Useful returns how long a write may wait whose caller gives up after so long. All that the caller would hear after that is its own timeout.
-// A very short deadline ends its call by itself, and is no ground for saying that there are too many.
-func Useful(left time.Duration) time.Duration {
-	return max(left-min(left/10, refusalLeadMax), usefulMin)
+func Useful(left time.Duration) time.Duration { return max(left-min(left/10, refusalLeadMax), 1) }
+
+// WasHeldUp reports whether a write that has been turned away, here or further on, has spent half of its time in a silence.
+// It was then late for want of a leader or the like, and its caller must not be told that there are too many requests.
+func (g *Gate) WasHeldUp(t *Ticket) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	return t.isInVain(now, t.Left) && g.heldUp(t, now)
+}
+
+func (g *Gate) heldUp(t *Ticket, now time.Time) bool {
+	return 2*g.silence.longestSince(t.enteredAt, now) >= now.Sub(t.enteredAt)
+}
+
+// isHopeless reports whether t would be late if the queue took so much longer. One that was held up may yet meet no queue.
+func (g *Gate) isHopeless(t *Ticket, now time.Time, more time.Duration) bool {
+	return t.isInVain(now, more) && (!g.heldUp(t, now) || t.isInVain(now, g.window.base.Duration+min(lookInterval, t.Left/10)))
 }
 
 // IsFull reports whether anyone may be refused just now. It takes no lock.
@@ -233,6 +257,7 @@ func (g *Gate) Leave(answered bool, tickets ...*Ticket) {
 			continue
 		}
 		g.release(t, t.Cost)
+		g.silence.noteLeft(answered, now)
 		if t.share = nil; answered {
 			g.window.noteAnswer(t, now)
 			g.overload.answered++
@@ -247,6 +272,7 @@ func (g *Gate) pass(t *Ticket, share *fair.Share[*Ticket], now time.Time) {
 	share.Hold(t.Cost, t.counted)
 	t.older, t.newer = g.counted.older, &g.counted
 	t.older.newer, t.newer.older = t, t
+	g.silence.notePassed(now)
 	t.state.Store(passed)
 }
 
@@ -275,7 +301,7 @@ func (g *Gate) admit(settled []*Ticket, now time.Time) []*Ticket {
 		case share == nil:
 			return settled
 		case t.Dropped():
-		case t.isInVain(now, g.window.expected()):
+		case g.isHopeless(t, now, g.window.expected()):
 			settled = g.expire(settled, t)
 		default:
 			g.pass(t, share, now)
@@ -317,6 +343,9 @@ func (g *Gate) settle(tickets []*Ticket) {
 
 // Tend drops what has waited in vain, and judges whether there is an overload, until ctx ends.
 func (g *Gate) Tend(ctx context.Context, logger *slog.Logger) {
+	g.mu.Lock()
+	g.lookedAt = time.Now()
+	g.mu.Unlock()
 	for was, pause := g.Stats(), lookInterval; wait.Sleep(ctx, pause) == nil; {
 		g.look(g.options.State())
 		is := g.Stats()
@@ -338,6 +367,7 @@ func (g *Gate) look(state GateState) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.window.open, g.mixedElsewhere = state.Voterless, state.Mixed
+	stalled := g.hasStalled(now)
 	g.advance(now)
 	g.window.look(g.queue.Len() > 0)
 	g.releaseStuck(now)
@@ -345,12 +375,12 @@ func (g *Gate) look(state GateState) {
 	// Whatever could not be answered before its deadline goes now, since the next look would be too late to say so.
 	ahead := lookInterval + g.window.expected()
 	g.queue.Remove(func(t **Ticket) bool {
-		if !(*t).Dropped() && (*t).isInVain(now, ahead) {
+		if !(*t).Dropped() && g.isHopeless(*t, now, ahead) {
 			settled = g.expire(settled, *t)
 		}
 		return (*t).Dropped()
 	})
-	limit := g.overload.judge(g.queue.Len(), g.stats, state.Stopped || g.window.isOpening())
+	limit := g.overload.judge(g.queue.Len(), g.stats, state.Stopped || stalled || g.window.isOpening())
 	if g.limit.Store(int64(limit)); g.queue.Len() > limit {
 		g.queue.Trim(limit, func(t **Ticket) bool {
 			if !(*t).Insists {
@@ -363,6 +393,13 @@ func (g *Gate) look(state GateState) {
 	}
 	g.queue.Reconsider()
 	g.settle(g.admit(settled, now))
+}
+
+// hasStalled reports, at a look, whether there has just been a long silence, or this process has not run. In an overload that changes nothing.
+func (g *Gate) hasStalled(now time.Time) bool {
+	last := g.lookedAt
+	g.lookedAt = now
+	return g.limit.Load() == waitingMax && (now.Sub(last) >= stallMin || g.silence.longestSince(last.Add(-stallMin), now) >= stallMin)
 }
 
 // Stats returns g's.

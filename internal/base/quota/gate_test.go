@@ -40,10 +40,11 @@ type client struct {
 	stuck      bool   // the cluster never answers it
 	group      string // is its own if empty
 	aliases    bool   // it has a new name for each write
+	expressOf  *client
 
 	id                      int
 	due, underWay           int
-	served, refused         int
+	served, refused, heldUp int
 	slowest, slowestRefusal time.Duration
 	tookOver50              int
 }
@@ -108,6 +109,9 @@ func (r *rig) offer(c *client) {
 			name = strconv.Itoa(int(clients.Add(1)))
 		}
 		caller := CallerFor(group, name, c.cost)
+		if c.expressOf != nil {
+			caller = Express(CallerFor(strconv.Itoa(c.expressOf.id), strconv.Itoa(c.expressOf.id), c.cost))
+		}
 		if r.Refuses(caller, false) {
 			c.refused++
 			continue
@@ -137,7 +141,11 @@ func (r *rig) serve() (answered []*Ticket) {
 	}
 	for _, j := range r.gotAway {
 		c := j.client
-		c.underWay, c.refused, c.slowestRefusal = c.underWay-1, c.refused+1, max(c.slowestRefusal, now.Sub(j.began))
+		if c.underWay--; r.WasHeldUp(&j.Ticket) {
+			c.heldUp++
+		} else {
+			c.refused, c.slowestRefusal = c.refused+1, max(c.slowestRefusal, now.Sub(j.began))
+		}
 	}
 	r.gotAway = nil
 	return answered
@@ -353,6 +361,61 @@ func TestAWriteWithAShortDeadlineIsNotRefusedInAHiccup(t *testing.T) {
 		r.run(200*ms, c)
 		if c.refused > 0 {
 			t.Errorf("%d writes were refused while nothing was served for 200 ms", c.refused)
+		}
+	})
+}
+
+func TestAWriteThatIsLateForATakeoverIsNotOneTooMany(t *testing.T) {
+	for _, deadline := range []time.Duration{100 * ms, time.Second, 5 * time.Second} {
+		onRig(t, 40_000, func(r *rig) {
+			c := &client{rate: 4000, cost: 1, deadline: deadline}
+			r.run(2*time.Second, c)
+			r.capacity, c.rate = 0, 40_000
+			r.run(deadline/5, c)
+			refused := c.refused
+			c.rate = 100
+			r.run(deadline, c)
+			refused, r.capacity = refused+c.refused, 40_000
+			if r.run(2*time.Second, c); refused+c.refused > 0 || c.heldUp == 0 && deadline > 100*ms {
+				t.Errorf("with deadlines of %v, %d writes were too many, and %d were held up", deadline, refused+c.refused, c.heldUp)
+			}
+		})
+	}
+}
+
+func TestWhatTheSocketsHeldInAStallIsNoOverload(t *testing.T) {
+	onRig(t, 10_000, func(r *rig) {
+		c := &client{rate: 7000}
+		r.run(2*time.Second, c)
+		r.capacity, c.rate = 0, 100
+		r.run(2*time.Second, c)
+		r.capacity, c.rate = 10_000, 21_000
+		r.run(time.Second, c)
+		refused := c.refused
+		c.rate = 7000
+		if r.run(5*time.Second, c); refused+c.refused > 0 || r.Stats().Waiting > 0 {
+			t.Errorf("%d writes were refused, and %d still wait", refused+c.refused, r.Stats().Waiting)
+		}
+	})
+}
+
+func TestACallersExpressWritesPassItsQueue(t *testing.T) {
+	onRig(t, 10_000, func(r *rig) {
+		r.alone.Store(true)
+		heavy := &client{loop: 20_000, cost: 1}
+		r.run(3*time.Second, heavy)
+		express := &client{rate: 100, cost: 1, expressOf: heavy}
+		if r.run(3*time.Second, heavy, express); express.served == 0 || express.slowest > heavy.slowest/5 {
+			t.Errorf("they took %v, and the others %v", express.slowest, heavy.slowest)
+		}
+	})
+}
+
+func TestAWriteThatIsLateBehindOthersIsOneTooManyAndIsToldInTime(t *testing.T) {
+	onRig(t, 1000, func(r *rig) {
+		c := &client{rate: 2000, cost: 1, deadline: time.Second}
+		if r.run(5*time.Second, c); c.refused == 0 || c.heldUp > 0 || c.slowestRefusal >= c.deadline {
+			t.Errorf("%d were refused, the slowest in %v, and %d were held up", c.refused, c.slowestRefusal, c.heldUp)
 		}
 	})
 }

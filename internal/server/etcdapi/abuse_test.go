@@ -25,6 +25,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -214,7 +215,7 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 			if n := arrived.Load(); n > calls/2 {
 				t.Fatalf("%d were submitted at once", n)
 			}
-			if err := <-ended; !tooMany(err) {
+			if err := <-ended; !tooMany(err) && !requestid.IsRefused(err) {
 				t.Error("one that waited in vain:", err)
 			}
 			must(kv.Put(t.Context(), putOf("cheap")))

@@ -341,10 +341,6 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	}
 	var response *pb.TxnResponse
 	if !refused {
-		if response, err = s.awaitTurnToLose(ctx, w, r, v); response != nil || err != nil {
-			s.payForResponse(ctx, r, response)
-			return response, err
-		}
 		response, err = s.answerWith(ctx, r, v, func(revision int64) (store.View, error) {
 			if state := s.history.Current(); revision < state.Compacted() && !state.ShowsCompacted(&w.Proposal, v) {
 				return nil, store.Compacted

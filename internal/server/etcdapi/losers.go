@@ -2,12 +2,13 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/rivals"
@@ -37,33 +38,123 @@ func (s *Server) modRevision(key []byte) int64 {
 	return 0
 }
 
-// awaitTurnToLose holds a failed compare-and-set while its key has many rivals. If it returns neither response nor error, v is to be answered.
+// A rivalry is a write's part in package rivals. It has no key unless the write is the first copy of a plain compare-and-set.
+type rivalry struct {
+	key   []byte
+	base  int64
+	bytes int64
+	place rivals.Place
+}
+
+// place fills in w's rivalry, once. w's command must not be folded.
+func (s *Server) place(w *write) {
+	if w.rivalry.key != nil || w.Command.Kind != store.KindTxn || w.Repeat || w.began.IsZero() {
+		return
+	}
+	if swap := swapOf(w.Command.Txn); swap != nil {
+		w.rivalry = rivalry{swap.Key, swap.GetModRevision(), int64(w.Command.TxnBytes()), s.losers.PlaceOf(swap.Key, swap.GetModRevision())}
+	}
+}
+
+// hasLost reports whether v says that w has lost to another write.
+func (w *write) hasLost(v store.Result) bool {
+	return w.rivalry.key != nil && v.Refusal == store.Accepted && !v.Succeeded && !v.Wrote && w.rivalry.base <= v.Revision
+}
+
+func (w *write) loss(ctx context.Context) rivals.Loss {
+	deadline, _ := ctx.Deadline()
+	return rivals.Loss{Key: w.rivalry.key, Took: time.Since(w.began), Bytes: w.rivalry.bytes, Deadline: deadline}
+}
+
+// losesNow returns w's verdict in the present state, if that is a loss. A loser that has waited gets this one, or it would only lose again.
 //
-// One that has waited is answered from the present state, or it would only lose again. That is as if it had been decided now:
-// it has changed nothing, and a key never returns to an earlier revision.
-func (s *Server) awaitTurnToLose(ctx context.Context, w *write, r *pb.TxnRequest, v store.Result) (*pb.TxnResponse, error) {
-	if v.Succeeded || v.Wrote || w.Repeat || w.hadTurn {
-		return nil, nil
-	}
-	swap := swapOf(r)
-	if swap == nil || swap.GetModRevision() > v.Revision {
-		return nil, nil
-	}
-	loss := rivals.Loss{Key: swap.Key, Took: time.Since(w.began), Bytes: int64(w.Command.TxnBytes())}
-	if w.hadTurn = s.losers.TryPass(loss); w.hadTurn {
-		return nil, nil
-	}
-	if grpcserver.InHurry(ctx) {
-		return nil, grpcserver.ErrWouldWait
-	}
-	s.losers.Await(ctx, loss)
+// That is as if the leader had decided it now: it changes nothing, and a key never returns to an earlier revision.
+// The state must be linearizable for w, as it is after a Sync or a verdict.
+func (s *Server) losesNow(w *write) (v store.Result, loses bool) {
 	state := s.history.Current()
-	if _, refusal := s.checkAccess(ctx, state, w.may); refusal != auth.Allowed || state.Revision() <= v.Revision {
-		return nil, nil
+	if kv := state.Get(w.rivalry.key); kv != nil && kv.ModRevision == w.rivalry.base {
+		return v, false
 	}
-	v.Revision = state.Revision()
-	if response, err := s.answer(ctx, r, v, state); err == nil {
-		return response, nil
+	v, logged := state.Decide(w.Proposal, state.Stamp())
+	return v, logged == nil && w.hasLost(v)
+}
+
+// submitAmongRivals is submitInTurn for any write that has a goroutine.
+func (s *Server) submitAmongRivals(ctx context.Context, w *write) (store.Result, error) {
+	if s.place(w); w.rivalry.place == rivals.Aside {
+		if err := s.backend.Sync(ctx); err != nil {
+			return store.Result{}, fmt.Errorf("%w: %w", store.ErrRefused, err)
+		}
+		s.losers.Await(ctx, w.loss(ctx))
+		if v, loses := s.losesNow(w); loses {
+			s.options.ObserveWrite(w.began, nil)
+			return v, nil
+		}
 	}
-	return nil, nil
+	v, err := s.submitInTurn(ctx, w)
+	if err == nil && w.hasLost(v) && s.losers.Await(ctx, w.loss(ctx)) {
+		if later, loses := s.losesNow(w); loses {
+			return later, nil
+		}
+	}
+	return v, err
+}
+
+// The rest is the same for a write that has none.
+
+// standAside makes w's trip a Sync.
+func (w *promptWrite) standAside() {
+	w.call.InitRead(&w.trip)
+	w.rpc.Suspend(w, w.until)
+}
+
+func (w *promptWrite) standsAside() bool { return w.ticket == nil }
+
+// isHeld reports whether w, whose trip has just ended, stays suspended until losersTold has it.
+func (w *promptWrite) isHeld() bool {
+	if w.err != nil || !w.standsAside() && !w.write.hasLost(w.call.Verdict) {
+		return false
+	}
+	loss := w.write.loss(w.rpc.Hurried())
+	loss.Gone = &w.answered
+	return w.server.losers.Hold(loss, w)
+}
+
+func losersTold(owners []any) {
+	calls := make([]*grpcserver.Call, len(owners))
+	for i, owner := range owners {
+		w := owner.(*promptWrite)
+		w.wasHeld.Store(true)
+		calls[i] = w.rpc
+	}
+	grpcserver.Resume(calls)
+}
+
+// endAside is outcome for a write that has stood aside. If that has not lost after all, it goes to the leader, which takes a goroutine.
+func (w *promptWrite) endAside(ctx context.Context) (v store.Result, err error) {
+	s := w.server
+	if _, err = s.endTrip(ctx, &w.trip); err != nil {
+		return v, fmt.Errorf("%w: %w", store.ErrRefused, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+	}
+	v, loses := s.losesNow(&w.write)
+	switch {
+	case loses:
+		s.options.ObserveWrite(w.began, nil)
+		return v, nil
+	case grpcserver.InHurry(ctx):
+		return store.Result{}, grpcserver.ErrWouldWait
+	}
+	ctx, cancel := context.WithDeadline(ctx, w.until)
+	defer cancel()
+	w.write.Command.Txn = w.write.Command.Transaction()
+	return s.submitInTurn(ctx, &w.write)
+}
+
+func (w *promptWrite) refreshLoss() {
+	if w.answered.Store(true); !w.wasHeld.Load() {
+		return
+	}
+	if later, loses := w.server.losesNow(&w.write); loses {
+		w.verdict = later
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
@@ -62,4 +63,46 @@ func TestRivalsForOneKeyOfASlowClusterDoNotEachLoseEveryRound(t *testing.T) {
 		t.Errorf("%d attempts, where losing every round takes %d", attempts.Load(), all)
 	}
 	t.Log(attempts.Load(), "attempts")
+}
+
+func TestAttemptsAtAKeyWithALineLoseWithoutTheLeaderButNotWithoutASync(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"folded": 10, "small": 2 << 10, "with a goroutine": 40 << 10} {
+		n, key := apitest.NewNode(t), []byte("k")
+		var submitted, synced atomic.Int64
+		kv := serveFaulty(t, apitest.Faulty{Node: n, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+			submitted.Add(1)
+			time.Sleep(300 * time.Millisecond)
+			return n.Submit(ctx, p)
+		}, OnSync: func(context.Context) error {
+			synced.Add(1)
+			_, err := n.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: key}), Caller: auth.Node})
+			return err
+		}}, etcdapi.Options{}).kv()
+		stale := must(kv.Put(t.Context(), &pb.PutRequest{Key: key})).Header.Revision
+		must(kv.Put(t.Context(), &pb.PutRequest{Key: key}))
+		var all sync.WaitGroup
+		attempts := int64(0)
+		eventually(t, name+" attempts stand aside", func() bool {
+			for range 5 {
+				attempts++
+				all.Go(func() {
+					before := n.History.Current().Revision()
+					r, err := kv.Txn(t.Context(), &pb.TxnRequest{
+						Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: stale}}},
+						Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: make([]byte, size)}}}},
+						Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+					})
+					if err != nil || r.Succeeded || r.Header.Revision < before || r.Responses[0].GetResponseRange().Kvs[0].ModRevision != r.Header.Revision {
+						t.Errorf("%s, after revision %d: %v, %v", name, before, r, err)
+					}
+				})
+			}
+			time.Sleep(50 * time.Millisecond)
+			return synced.Load() >= 5
+		})
+		if all.Wait(); submitted.Load()-2+synced.Load() != attempts {
+			t.Errorf("of %d %s attempts, %d were submitted and %d synced", attempts, name, submitted.Load()-2, synced.Load())
+		}
+	}
 }

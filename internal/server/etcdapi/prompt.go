@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/rivals"
 )
 
 // The frequent calls are served without goroutines: see grpcserver.Server.Prompt. Their handlers are
@@ -39,7 +41,7 @@ func (s *Server) begin(calls []*grpcserver.Call) {
 			continue
 		}
 		if rpc.Method() != pb.KV_Range_FullMethodName {
-			if w := s.beginWrite(ctx, rpc, now, stock); w != nil && s.gate.Enter(&w.write.ticket, now) && !s.packAndStart(&w.trip) {
+			if w := s.beginWrite(ctx, rpc, now, stock); w != nil && (w.standsAside() || s.gate.Enter(w.ticket, now) && !s.packAndStart(&w.trip)) {
 				trips = append(trips, &w.call)
 			}
 		} else if r := s.beginRead(rpc, now); r != nil && r.over.Load() {
@@ -71,6 +73,8 @@ type promptWrite struct {
 	ended   bool // it has its outcome
 	verdict store.Result
 	failure error
+
+	wasHeld, answered atomic.Bool // as a loser: see isHeld
 }
 
 func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time, stock *writeStock) *promptWrite {
@@ -80,7 +84,9 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 		return nil
 	}
 	cost, cheap := s.costOfWrite(&w.write.Command)
-	cheap = cheap && s.payForWrite(ctx, &w.write) == nil
+	if cheap = cheap && s.payForWrite(ctx, &w.write) == nil; cheap {
+		s.place(&w.write)
+	}
 	if w.write.Command.Fold() {
 		w.request = &w.write.Command
 	}
@@ -88,13 +94,18 @@ func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.
 	if !cheap {
 		return nil
 	}
-	if w.until = now.Add(s.writeWait(ctx, s.options.WriteTimeout)); !s.claim(ctx, &w.write, cost, now, now.Add(s.options.WriteTimeout)) {
+	w.until, w.write.begun, w.of = now.Add(s.writeWait(ctx, s.options.WriteTimeout)), w, w
+	if w.write.rivalry.place == rivals.Aside {
+		w.standAside()
+		return w
+	}
+	if !s.claim(ctx, &w.write, cost, now, now.Add(s.options.WriteTimeout)) {
 		if !w.write.Repeat {
 			rpc.Refuse(overloaded(ctx))
 		}
 		return nil
 	}
-	w.write.begun, w.write.ticket.Owner = w, w
+	w.write.ticket.Owner = w
 	w.sent, w.proposal, w.ticket = w.write.Proposal, &w.sent, &w.write.ticket
 	w.call.InitWrite(&w.sent, &w.trip)
 	rpc.Suspend(w, w.until)
@@ -140,15 +151,25 @@ func (w *promptWrite) prepare(ctx context.Context, stock *writeStock) bool {
 func (w *promptWrite) outcome(ctx context.Context) (store.Result, error) {
 	switch s := w.server; {
 	case w.ended:
+	case w.standsAside():
+		w.answered.Store(true)
+		if w.verdict, w.failure = w.endAside(ctx); w.failure == grpcserver.ErrWouldWait {
+			return w.verdict, w.failure
+		}
 	case s.gate.Withdraw(w.ticket):
 		w.rpc.Count(grpcserver.Queue, time.Since(w.began))
-		w.verdict, w.failure = s.dropped()
+		w.verdict, w.failure = s.turnedAway(w.ticket)
 	default:
 		w.rpc.Count(grpcserver.Queue, w.ticket.Waited())
 		if w.verdict, w.failure = s.endTrip(ctx, &w.trip); !w.over.Load() {
 			s.gate.Leave(false, w.ticket)
 		}
-		s.options.ObserveWrite(w.began, w.failure)
+		if s.options.ObserveWrite(w.began, w.failure); w.verdict.Refusal == store.Overloaded {
+			w.verdict, w.failure = s.turnedAway(w.ticket)
+		}
+		if w.failure == nil && w.write.hasLost(w.verdict) {
+			w.refreshLoss()
+		}
 	}
 	w.ended = true
 	return w.verdict, w.failure
@@ -159,8 +180,9 @@ func (w *promptWrite) Finish(ctx context.Context) (any, error) {
 	switch {
 	case !grpcserver.InHurry(ctx):
 		return w.server.finishSlowly(ctx, unfolded(w.request), w.respond)
+	case w.standsAside():
 	case w.ticket.Dropped():
-		if !w.write.Repeat && !w.server.writesHaveStopped() {
+		if !w.write.Repeat && !w.server.isNoOverload(w.ticket) {
 			w.rpc.Refuse(overloaded(ctx))
 		}
 		return nil, grpcserver.ErrWouldWait

@@ -169,7 +169,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)
 	s.packer.history, s.packer.idle = h, make(chan *trip)
-	s.losers.Version = s.modRevision
+	s.losers.Version, s.losers.Told, s.losers.BytesMax = s.modRevision, losersTold, s.Usage()[quota.Bytes].Limit/4
 	s.options, s.running = o, s.Running()
 	s.gate = s.newGate()
 	s.stalled.Store(new(make(chan struct{})))

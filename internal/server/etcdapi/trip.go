@@ -23,6 +23,7 @@ type trip struct {
 	call         replica.Call
 	proposal     *store.Proposal // nil for a Sync
 	ticket       *quota.Ticket   // the same
+	of           *promptWrite    // nil for a read
 	rpc          *grpcserver.Call
 	began, until time.Time
 
@@ -80,17 +81,19 @@ func (s *Server) tripsFinished(calls []*replica.Call, idle bool) {
 }
 
 func (s *Server) resume(calls []*replica.Call) {
-	ready, served := make([]*grpcserver.Call, len(calls)), make([]*quota.Ticket, 0, len(calls))
-	for i, call := range calls {
+	ready, served := make([]*grpcserver.Call, 0, len(calls)), make([]*quota.Ticket, 0, len(calls))
+	for _, call := range calls {
 		t := call.Owner.(*trip)
-		switch ready[i] = t.rpc; {
+		switch {
 		case t.ticket == nil:
 		case t.err == nil && call.Verdict.Refusal != store.Overloaded:
 			served = append(served, t.ticket)
 		default:
 			s.gate.Leave(false, t.ticket)
 		}
-		t.over.Store(true)
+		if t.over.Store(true); t.of == nil || !t.of.isHeld() {
+			ready = append(ready, t.rpc)
+		}
 	}
 	if len(served) > 0 {
 		s.gate.Leave(true, served...)

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/server/rivals"
 	"github.com/cairn-kv/cairn/internal/server/workarounds"
 )
 
@@ -55,6 +56,9 @@ func (s *Server) claim(ctx context.Context, w *write, cost int64, now, until tim
 		until = deadline
 	}
 	w.Claim = fair.Claim{Caller: s.lineOf(ctx, cost), Cost: cost, Left: quota.Useful(until.Sub(now))}
+	if w.rivalry.place == rivals.Ahead {
+		w.Claim.Caller = quota.Express(w.Claim.Caller)
+	}
 	w.ticket.Claim = w.Claim
 	w.ticket.Insists = w.Repeat || w.ID.IsZero() && (w.Command.Kind == store.KindGrant || w.Command.Kind == store.KindRevoke)
 	return !s.gate.Refuses(w.Claim.Caller, w.ticket.Insists)
@@ -73,7 +77,7 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 	}
 	passes := s.gate.Await(ctx, &w.ticket)
 	if grpcserver.CountSince(ctx, grpcserver.Queue, now); !passes {
-		return s.dropped()
+		return s.turnedAway(&w.ticket)
 	}
 	defer grpcserver.CountSince(ctx, grpcserver.Quorum, time.Now())
 	p := w.Proposal
@@ -81,15 +85,22 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 	s.packer.prepare(&p.Command)
 	v, err := s.backend.Submit(ctx, p)
 	s.gate.Leave(err == nil && v.Refusal != store.Overloaded, &w.ticket)
+	if v.Refusal == store.Overloaded {
+		return s.turnedAway(&w.ticket)
+	}
 	return v, err
 }
 
-// dropped returns the outcome of a write that has never had its turn.
-func (s *Server) dropped() (store.Result, error) {
-	if s.writesHaveStopped() {
+// turnedAway returns the outcome of a write that has never had its turn, here or at the leader.
+func (s *Server) turnedAway(t *quota.Ticket) (store.Result, error) {
+	if s.isNoOverload(t) {
 		return store.Result{}, fmt.Errorf("%w: %w", store.ErrRefused, context.DeadlineExceeded)
 	}
 	return store.Result{Refusal: store.Overloaded}, nil
+}
+
+func (s *Server) isNoOverload(t *quota.Ticket) bool {
+	return t.Dropped() && s.writesHaveStopped() || s.gate.WasHeldUp(t)
 }
 
 // turnsSettled goes on with suspended writes that have waited at the gate.

@@ -11,7 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/base/quota"
@@ -71,7 +73,7 @@ func TestAUserIsServedThoughAnotherAtItsAddressFloods(t *testing.T) {
 	}
 }
 
-func TestAWriteThatWaitsUntilItsDeadlineIsRefusedAndNeverSubmitted(t *testing.T) {
+func TestAWriteThatWaitsUntilItsDeadlineWhileNoneIsServedIsNotOneTooManyAndIsNeverSubmitted(t *testing.T) {
 	const calls = quota.PatientWritesMax
 	node := apitest.NewNode(t)
 	var submitted atomic.Int32
@@ -82,16 +84,19 @@ func TestAWriteThatWaitsUntilItsDeadlineIsRefusedAndNeverSubmitted(t *testing.T)
 		}
 		<-held.Done()
 		return node.Submit(ctx, p)
-	}}, etcdapi.Options{})
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
 	for range calls {
 		go f.kv().Put(t.Context(), putOf("early"))
 	}
-	eventually(t, "writes wait", func() bool { return f.server.QueueStats().Waiting > calls/3 })
+	eventually(t, "writes wait", func() bool {
+		return f.server.QueueStats().Waiting > calls/3 && f.server.Usage()[quota.Streams].Held == calls
+	})
 	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	if err := failure(f.kv().Put(brief, putOf("late"))); !tooMany(err) {
+	if err := failure(f.kv().Put(brief, putOf("late"))); tooMany(err) || !requestid.IsRefused(err) && status.Code(err) != codes.DeadlineExceeded {
 		t.Error(err)
 	}
+	eventually(t, "the node has let go of it", func() bool { return f.server.Usage()[quota.Streams].Held <= calls })
 	release()
 	eventually(t, "all are answered", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
 	if submitted.Load() > 0 {

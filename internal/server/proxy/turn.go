@@ -61,7 +61,7 @@ func (m method) respondInTurn(ctx context.Context, request proto.Message, interc
 	ticket := &quota.Ticket{Claim: m.claimOf(call, proto.Size(request)), Insists: !etcdapi.IsNew(call)}
 	if !m.gate.Await(ctx, ticket) {
 		err := rpctypes.ErrGRPCRequestTooManyRequests
-		if ticket.Insists || ctx.Err() != nil { // of its earlier copies nothing is known, or its own deadline has ended it
+		if ticket.Insists || ctx.Err() != nil || m.gate.WasHeldUp(ticket) { // of a repeat's earlier copies nothing is known
 			err = rpctypes.ErrGRPCTimeout
 		}
 		m.monitor.observeCall(m.path, began, err)

@@ -9,11 +9,14 @@ import (
 	"time"
 )
 
+const bytesMax = 128 << 20
+
 // contest has each of some rivals lose once, or try until it wins. It returns their attempts and the time that all took.
 func contest(ctx context.Context, rivals int, roundTrip time.Duration, retry bool) (int64, time.Duration) {
 	var version, attempts atomic.Int64
 	var nodes [3]Lines
 	for i := range nodes {
+		nodes[i].BytesMax = bytesMax
 		nodes[i].Version = func([]byte) int64 { return version.Load() }
 	}
 	var all sync.WaitGroup
@@ -25,9 +28,8 @@ func contest(ctx context.Context, rivals int, roundTrip time.Duration, retry boo
 				if time.Sleep(roundTrip); version.CompareAndSwap(base, base+1) {
 					return
 				}
-				if loss := (Loss{Key: []byte("k"), Took: roundTrip}); !node.TryPass(loss) {
-					node.Await(ctx, loss)
-				}
+				deadline, _ := ctx.Deadline()
+				node.Await(ctx, Loss{Key: []byte("k"), Took: roundTrip, Deadline: deadline})
 			}
 		})
 	}
@@ -60,7 +62,7 @@ func TestNobodyWaitsWhileAttemptsAreQuickOrRivalsFew(t *testing.T) {
 func TestLosersWhoGiveUpHoldTheRestForOnlyAFewRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 20 * time.Millisecond
-		if _, took := contest(t.Context(), 1000, roundTrip, false); took > (1+patienceFactor)*roundTrip+2*lookInterval {
+		if _, took := contest(t.Context(), 1000, roundTrip, false); took > roundTrip+4*(patienceFactor*roundTrip+2*lookInterval) {
 			t.Errorf("they took %v", took)
 		}
 	})
@@ -70,7 +72,7 @@ func TestALoserIsToldWellBeforeItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
-		if _, took := contest(ctx, 100, 200*time.Millisecond, false); took != 250*time.Millisecond {
+		if _, took := contest(ctx, 100, 100*time.Millisecond, false); took != 150*time.Millisecond {
 			t.Errorf("they took %v", took)
 		}
 	})
@@ -78,7 +80,7 @@ func TestALoserIsToldWellBeforeItsDeadline(t *testing.T) {
 
 func TestThoseWhoWaitHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, loss := Lines{Version: func([]byte) int64 { return 1 }}, Loss{Key: []byte("k"), Took: time.Second, Bytes: bytesMax / 4}
+		l, loss := Lines{BytesMax: bytesMax, Version: func([]byte) int64 { return 1 }}, Loss{Key: []byte("k"), Took: time.Second, Bytes: bytesMax / 4}
 		var told atomic.Int64
 		for range 10 {
 			go func() {
@@ -94,6 +96,67 @@ func TestThoseWhoWaitHoldBoundedMemory(t *testing.T) {
 		defer l.mu.Unlock()
 		if l.bytes != 0 || l.lines != nil {
 			t.Errorf("%d bytes and %d lines are left", l.bytes, len(l.lines))
+		}
+	})
+}
+
+// A held is losers of one key that have no goroutines.
+type held struct {
+	Lines
+	version, told atomic.Int64
+}
+
+func hold(losers int, took time.Duration, gone *atomic.Bool) *held {
+	h := &held{Lines: Lines{BytesMax: bytesMax}}
+	h.Version, h.Told = func([]byte) int64 { return h.version.Load() }, func(owners []any) { h.told.Add(int64(len(owners))) }
+	for i := range losersFree + losers {
+		h.Hold(Loss{Key: []byte("k"), Took: took, Gone: gone}, i)
+	}
+	return h
+}
+
+func TestOneSlowRetryStartsNoStampede(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const losers, roundTrip = 1000, 50 * time.Millisecond
+		h := hold(losers, roundTrip, nil)
+		if time.Sleep(5 * roundTrip); h.told.Load() != impatience*losersFree {
+			t.Errorf("%d were told", h.told.Load())
+		}
+		if time.Sleep(3 * waitMax); h.told.Load() != losers {
+			t.Errorf("%d were told in the end", h.told.Load())
+		}
+	})
+}
+
+func TestATurnIsNotSpentOnALoserThatHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gone := new(atomic.Bool)
+		h := hold(10, time.Second, gone)
+		h.Hold(Loss{Key: []byte("k"), Took: time.Second}, "patient")
+		gone.Store(true)
+		h.version.Add(1)
+		if time.Sleep(2 * lookInterval); h.told.Load() != 11 {
+			t.Errorf("%d of 11 were told", h.told.Load())
+		}
+		time.Sleep(3 * waitMax)
+	})
+}
+
+func TestAFewAttemptsThatCanWinGoAheadAndTheRestAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, key, places := hold(10, time.Second, nil), []byte("k"), map[Place]int{}
+		h.version.Store(5)
+		if h.PlaceOf(key, 4) != Aside || h.PlaceOf([]byte("other"), 5) != Usual {
+			t.Error("one that nobody waits for has the wrong place")
+		}
+		for range 10 {
+			places[h.PlaceOf(key, 5)]++
+		}
+		if places[Ahead] != losersFree || places[Aside] != 10-losersFree {
+			t.Error(places)
+		}
+		if time.Sleep(3 * waitMax); h.PlaceOf(key, 4) != Usual {
+			t.Error("the line has not ended")
 		}
 	})
 }
