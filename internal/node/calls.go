@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/server/activity"
+	"github.com/cairn-kv/cairn/internal/storage/archive/deputy"
 )
 
 // These are the questions that nodes ask each other about their copies of the data. They pass by the
@@ -26,6 +27,7 @@ const (
 	askServes
 	askLoad
 	tellSpending
+	askUpload
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -86,9 +88,8 @@ func (c *calls) localChunk(chunk head.Chunk) []byte {
 	if data := c.archive.CachedChunk(chunk); data != nil {
 		return data
 	}
-	var records []entry.Record
-	take := func() error { records = c.replica.Records(chunk.After, chunk.Last); return nil }
-	if (*member)(c).doAndWait(take) != nil || records == nil {
+	records := (*asDeputy)(c).Records(chunk.After, chunk.Last)
+	if records == nil {
 		return nil
 	}
 	if chunk.Omitted == 0 {
@@ -173,6 +174,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		if json.Unmarshal(question[1:], &chunk) == nil {
 			answer = c.localChunk(chunk)
 		}
+	case askUpload:
+		answer = deputy.Answer(ctx, (*asDeputy)(c), c.archive, question[1:])
 	case askKeys:
 		answer = (*member)(c).keyReport().encode()
 	case askLoad:

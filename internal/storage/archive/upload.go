@@ -3,7 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"runtime"
 
+	"github.com/cairn-kv/cairn/internal/base/version"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -52,6 +55,32 @@ func (b *BuiltChunk) Put(ctx context.Context) (head.Chunk, error) {
 	// The keeper will soon fold this footer into an index.
 	a.tables.add(objname.Chunk(c), b.footer, b.footer.size())
 	return c, nil
+}
+
+// thisBuild has the processor's kind too, since compressors differ by that.
+var thisBuild = version.String() + " " + runtime.GOARCH
+
+// ChunkRecipe names all that the bytes of a chunk depend on, beside its records. Processes that agree on it never give one name different sections.
+func (a *Archive) ChunkRecipe() string {
+	return fmt.Sprint(thisBuild, " ", a.opts.BlockBytes, " ", a.opts.Keys.Current())
+}
+
+// AdoptChunk makes one attempt to read the footer of a chunk that another node says it has put. It fails unless this bucket has just that chunk.
+func (a *Archive) AdoptChunk(ctx context.Context, c head.Chunk) error {
+	o := chunkObject(c)
+	data, err := a.read(ctx, o, c.Footer, c.Bytes-trailerBytes-c.Footer)
+	if err != nil {
+		return err
+	}
+	sections, err := splitSections(a.opts.Keys, o.name, c.Footer, data)
+	if err != nil {
+		return err
+	}
+	footer, err := source{chunk: c}.decodeTable(sections)
+	if err == nil {
+		a.tables.add(o.name, footer, footer.size())
+	}
+	return err
 }
 
 func (b *BuiltChunk) retire() {

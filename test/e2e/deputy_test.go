@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// Two huge writes make the leader busy for a moment, at little cost.
+func TestABusyLeadersFollowersUploadChunksThatTheBucketAloneServes(t *testing.T) {
+	t.Parallel()
+	flags := []string{"--max-request-bytes=34MiB", "--memory-bytes=16GiB", "--flush-interval=100ms", "--leader-timeout=5s"}
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: flags}), clustertest.Context(t)
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{leader.ClientAddress}, MaxCallSendMsgSize: 34 << 20})
+	must(t, err)
+	defer client.Close()
+
+	began, huge := time.Now(), strings.Repeat("huge", 33<<18)
+	delegated := func() bool {
+		requests, err := c.Emulator().Log(ctx, began)
+		must(t, err)
+		return slices.ContainsFunc(requests, func(r emulator.Request) bool {
+			return r.Operation == emulator.Put && r.Client != leader.Name && strings.Contains(r.Object, "chunks/")
+		})
+	}
+	var written []string
+	var revision int64
+	for round := 0; !delegated(); round++ {
+		roundBegan := time.Now()
+		err := errors.Join(errorOf(client.Put(ctx, "huge", huge)), errorOf(client.Put(ctx, "huge", huge)))
+		for range 10 {
+			key := fmt.Sprint("small/", len(written))
+			if r, err := client.Put(ctx, key, key); err == nil {
+				written, revision = append(written, key), r.Header.Revision
+			}
+			time.Sleep(40 * time.Millisecond)
+		}
+		switch {
+		case delegated():
+		case err != nil || time.Since(roundBegan) > 2*time.Second || strings.Contains(leader.Log(), "spared"):
+			t.Skip("a busy machine is too slow to make the leader busy")
+		case round == 5:
+			t.Fatal("no follower has uploaded a chunk")
+		}
+	}
+	_, err = c.AwaitHead(ctx, "the last write", func(h head.Head) bool { return h.Tip.Revision >= revision })
+	must(t, err)
+
+	reader, err := c.AddNode("--read-only")
+	must(t, err)
+	must(t, reader.AwaitReady(ctx))
+	got, err := clustertest.Client(t, reader.ClientAddress).Get(ctx, "small/", clientv3.WithPrefix(), clientv3.WithSerializable())
+	must(t, err)
+	found := map[string]string{}
+	for _, kv := range got.Kvs {
+		found[string(kv.Key)] = string(kv.Value)
+	}
+	for _, key := range written {
+		if found[key] != key {
+			t.Errorf("the bucket gives %q the value %q", key, found[key])
+		}
+	}
+}
