@@ -94,3 +94,13 @@ func (p *parcels) trim(bytesMax int) {
 		p.runs[0], p.runs = nil, p.runs[1:]
 	}
 }
+
+// hasThinEntries reports whether a message's entries are for one node alone. They make no
+// parcel, since a thin entry may start at the same address as the whole one.
+func hasThinEntries(msg protocol.Message) bool {
+	a, _ := msg.(*protocol.Append)
+	if r, ok := msg.(*protocol.Relayed); ok {
+		a = &r.Append
+	}
+	return a != nil && a.MayThin && slices.ContainsFunc(a.Entries, (*entry.Entry).Thin)
+}

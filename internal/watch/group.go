@@ -41,8 +41,9 @@ type group struct {
 	added    int // counts the members that it has ever had
 
 	// Scratch space.
-	own matchList
-	run []addressedParcel
+	own  matchList
+	run  []addressedParcel
+	hits []*interval
 }
 
 // A member is a watcher's place in a group.

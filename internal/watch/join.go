@@ -63,7 +63,7 @@ func (h *Hub) queueMissed(watchers []*watcher, records []entry.Record, compacted
 		}
 	}
 	for rest, plans := records, 1+min(len(g.members), turnTasksMax)/joinersPerPlan; plans > 0 && len(rest) > 0 && len(g.members) > 0; plans-- {
-		if g.match(&g.own, rest, compacted); g.own.oversize {
+		if g.match(&g.own, h.deliverable(g, rest), compacted); g.own.oversize {
 			g.own.discard()
 			break
 		}

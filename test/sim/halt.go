@@ -30,7 +30,7 @@ func (p *process) SaveLog(log head.SavedLog, entries []*entry.Entry, done func(e
 	if !log.Sealed && !p.w.headLost {
 		p.w.fail("%v halts, though nobody touched the head: %v", p.self, p.replica.Halted())
 	}
-	if log.Sealed {
+	if p.checkWhole("saves", entries...); log.Sealed {
 		p.final = max(log.Seen.Epoch, p.head.Award.Last)
 	}
 	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.SaveLog(p.ctx, log, entries) })

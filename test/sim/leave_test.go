@@ -67,7 +67,7 @@ func init() {
 		mistake{name: "a standby waits out a dead leader's lease", story: "TestAStandbyLeavesAtOnce", edits: []edit{
 			{"replication/protocol/stepdown.go", "m.holderGone()", "false"}}},
 		mistake{name: "a node saves its log only once", story: "TestANodeSavesItsLogAgain", edits: []edit{
-			{"replication/protocol/savelog.go", "s.saved && s.last == m.log.last() ||", "s.saved ||"}}},
+			{"replication/protocol/savelog.go", "s.saved && s.last == m.lastWhole() ||", "s.saved ||"}}},
 		mistake{name: "a node leaves without saying what it holds", story: "TestALearnerThatIsDismissedSays", edits: []edit{
 			{"replication/protocol/stepdown.go", "true, m.holdsThrough()", "true, entry.Position{}"}}})
 }

@@ -16,6 +16,10 @@ func runLightSeed(seed uint64, trace io.Writer) (*world, error) {
 	p.drawOutages(d)
 	p.drawLights(d)
 	p.drawLaggardBytes(d.fork("laggards"))
+	if own := d.fork("thin"); own.chance(0.7) {
+		p.fickle, p.valueBytes, p.config.DirectBytes = true, max(p.valueBytes, 300), pick(own, 0, 0, p.config.DirectBytes)
+		p.memoryBytes = min(p.memoryBytes, 1) * (p.memoryNeeded() + p.config.LaggardBytes)
+	}
 	p.checkpoints = d.chance(0.3)
 	w := newWorld(p, d, trace)
 	w.messages = *messages

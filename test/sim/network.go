@@ -101,6 +101,9 @@ func (p *process) Send(to string, m protocol.Message) {
 		p.checkNoGuest("seals")
 		p.w.moment(sealing, p.node)
 	}
+	if f, ok := m.(*protocol.Fetched); ok {
+		p.checkWhole("gives a takeover", f.Entries...)
+	}
 	i := p.w.node(to).index
 	if a, ok := m.(*protocol.Append); ok {
 		p.links[i].entriesSent += len(a.Entries)

@@ -216,6 +216,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 	if p.isLight() {
 		w.fail("%v is light, and writes its log", p.self)
 	}
+	p.checkWhole("writes", write.Entries...)
 	p.writing = &write
 	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
 		if p.dead {

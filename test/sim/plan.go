@@ -66,6 +66,7 @@ type plan struct {
 	keyCount     int
 	hotShare     float64 // of the writes go to the first two keys, once most keys exist
 	valueBytes   int
+	fickle       bool    // light nodes want the values of a few keys, and keep changing their minds
 	packs        bool    // half of the values shrink a little, and are mostly sent packed
 	deleteShare  float64 // of the writes
 	grantsLeases bool    // and attaches keys to them, and revokes some

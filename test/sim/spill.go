@@ -52,6 +52,9 @@ func (p *process) SpillChunks(after entry.Position, chunks [][]entry.Record, don
 	if p.spilling != nil {
 		w.fail("%v has two writes of its spill in flight", p.self)
 	}
+	for _, r := range slices.Concat(chunks...) {
+		p.checkWhole("spills", r.Entry)
+	}
 	p.noteSpilled(last)
 	p.spilling = func() ([]head.Chunk, error) {
 		return p.archive.SpillChunks(p.head.Cluster, after, chunks, func(records []entry.Record, pack func([]entry.Record)) {
@@ -178,7 +181,7 @@ func (p *process) loadSpilled(kvs []*entry.KeyValue) {
 
 // findWithoutCache looks for a value in the recent records, and then in the spill.
 func (p *process) findWithoutCache(id entry.ValueID) ([]byte, bool) {
-	if value, found := p.Find(id); found {
+	if value, found := p.Find(id); found || p.cameThin(id) {
 		return value, true
 	}
 	for _, c := range p.spill.Chunks() {

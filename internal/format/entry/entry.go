@@ -82,6 +82,7 @@ type Entry struct {
 	encoded []byte
 	// storesValues is flag 8 of the encoding.
 	storesValues bool
+	thin         bool // see thin.go
 }
 
 // Follows reports whether e is the entry right after p in p's log.
@@ -97,7 +98,7 @@ func (e *Entry) Bytes() []byte { return e.encoded }
 func (e *Entry) PlainBytes() int {
 	bytes := len(e.encoded)
 	for i := range e.Changes {
-		if v := &e.Changes[i].Value; v.Packed() {
+		if v := &e.Changes[i].Value; v.Packed() || e.thin {
 			bytes += v.Len() - len(v.bytes)
 		}
 		if kv := &e.Changes[i]; e.encoded == nil { // it was decoded from its summary

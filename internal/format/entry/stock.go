@@ -68,12 +68,19 @@ func (e *entryWithChange) entry() *Entry {
 }
 
 // DecodeAll is Decode for consecutive entries, of which the small ones share blocks.
-func DecodeAll(encodings [][]byte) (entries []*Entry, err error) {
+func DecodeAll(encodings [][]byte) ([]*Entry, error) { return decodeAll(encodings, (*Entry).Decode) }
+
+// DecodeThinOrWhole is DecodeAll that takes thin entries too.
+func DecodeThinOrWhole(encodings [][]byte) ([]*Entry, error) {
+	return decodeAll(encodings, (*Entry).decodeThinOrWhole)
+}
+
+func decodeAll(encodings [][]byte, decode func(*Entry, []byte) (*Entry, error)) (entries []*Entry, err error) {
 	entries = slices.Grow(entries, len(encodings))
 	for run := range Neighbours(encodings) {
 		block := make([]entryWithChange, len(run))
 		for i, b := range run {
-			e, err := block[i].entry().Decode(b)
+			e, err := decode(block[i].entry(), b)
 			if err != nil {
 				return nil, err
 			}

@@ -44,7 +44,7 @@ func (m *Machine) copySpillOf(name string) {
 // the position that it follows, so one from a clone's leader could otherwise take their place.
 func (m *Machine) ownEntriesGoFirst() bool {
 	stored := m.storedTip()
-	return !m.restore.needed && m.log.contains(stored) && stored.Index < min(m.spill.through, m.settled)
+	return !m.restore.needed && m.log.contains(stored) && stored.Index < min(m.spill.through, m.settled, m.log.wholeThrough(stored.Index))
 }
 
 // copySpill takes in the chunks that have arrived, and asks for the next.

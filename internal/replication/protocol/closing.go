@@ -108,7 +108,7 @@ func (m *Machine) sealReply(s *Seal) SealReply {
 		Remembers: slices.Contains(m.remembered, s.Voter),
 		Trusted:   m.TrustDisks,
 		HoldsTip:  m.holdsTip(s.Tip),
-		Last:      m.log.last(),
+		Last:      m.lastWhole(),
 	}
 }
 

@@ -113,7 +113,7 @@ func (l *leader) serveCrowd(nodes []*peer) {
 }
 
 // chooseCrowdInlet returns nil only if no node could serve. It prefers one that has not lately failed as the
-// inlet, then one that is level with the best of those, then a voter, and then the present one.
+// inlet, then one that is level with the best of those, and then goes by inletRank.
 func (l *leader) chooseCrowdInlet(nodes []*peer) (inlet *peer) {
 	fit := func(p *peer) bool { return l.onStream(p) && !p.ack.Restoring && !p.ack.Leaving }
 	least := l.leastLag(nodes, fit)
@@ -123,9 +123,9 @@ func (l *leader) chooseCrowdInlet(nodes []*peer) (inlet *peer) {
 		if l.hasFailedAsRelay(p) {
 			return rank
 		} else if l.waited(p.received)-leastSound >= l.crowdStall()/2 {
-			return rank + 4
+			return rank + 8
 		}
-		return rank + 8
+		return rank + 16
 	}
 	candidates := slices.DeleteFunc(slices.Clone(nodes), func(p *peer) bool { return !fit(p) || l.waited(p.received)-least >= l.crowdLag() })
 	if len(candidates) > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/interest"
 )
 
 // The directory is the other nodes, and this one's record in the bucket. A node
@@ -45,6 +46,8 @@ type peer struct {
 	stanceUntil MonoTime
 	resigned    entry.Epoch
 	suppliedAt  MonoTime // when this node, as a caretaker, last sent it entries
+
+	wants *interest.Filter // of a light node, or nil
 
 	progress // while this node leads
 }

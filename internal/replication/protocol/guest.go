@@ -45,12 +45,12 @@ func (m *Machine) takesGuests() bool {
 func (m *Machine) Lends(name string) (v head.Version, ok bool) {
 	p := m.find(name)
 	speaks := p != nil && !p.refused && p.aliveUntil != 0 && !m.silent(p)
-	return m.head, m.takesGuests() && m.leader == nil && m.Route().Leader != "" && !speaks
+	return m.head, m.lastWhole() == m.log.last() && m.takesGuests() && m.leader == nil && m.Route().Leader != "" && !speaks
 }
 
 // RecordsToLend returns up to a spilled chunk's worth of the committed records between two entries, if they are in memory.
 func (m *Machine) RecordsToLend(after entry.Position, through entry.Index) []entry.Record {
-	if m.restore.needed || !m.log.contains(after) || through <= after.Index || through > m.settled {
+	if m.restore.needed || !m.log.contains(after) || through <= after.Index || through > m.settled || m.log.hasThin(after.Index, through) {
 		return nil
 	}
 	return m.log.records(after.Index, m.chunkEnd(after.Index, through, m.spillChunkBytes()))

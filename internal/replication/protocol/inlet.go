@@ -35,10 +35,11 @@ func (l *leader) assignInlets(heavy bool) {
 			n++
 		}
 		far := zone != l.Zone
-		if crowded && (far || heavy) {
+		relayed := far || heavy && l.worthAnInlet(zoned[:n])
+		if crowded && relayed {
 			l.serveCrowd(zoned[:n])
 		} else {
-			l.serveZone(zoned[:n], far || heavy, far && l.quorumOutside(zone))
+			l.serveZone(zoned[:n], relayed, far && l.quorumOutside(zone))
 		}
 		zoned = zoned[n:]
 	}
@@ -68,7 +69,7 @@ func (l *leader) serveZone(nodes []*peer, learners, voters bool) {
 	}
 }
 
-// chooseInlet returns a node that keeps up, or nil. It prefers a voter, since commits wait for one, and then the present inlet.
+// chooseInlet returns a node that keeps up, or nil. It prefers a voter, since commits wait for one, then a node that needs every value anyway, and then the present inlet.
 func (l *leader) chooseInlet(nodes []*peer) (inlet *peer) {
 	best := -1
 	for _, p := range nodes {
@@ -91,8 +92,11 @@ func (l *leader) inletRank(p *peer) (rank int) {
 	if p.inlet {
 		rank++
 	}
-	if l.inForce(p.member) {
+	if !p.ack.Light {
 		rank += 2
+	}
+	if l.inForce(p.member) {
+		rank += 4
 	}
 	return rank
 }

@@ -27,17 +27,16 @@ func (m *Machine) syncedToTell(s *follower) (synced, progress entry.Index) {
 
 // turnFullIfNeeded also goes by the head: after a crash of the voters, those that began as light nodes may be the only ones left.
 func (m *Machine) turnFullIfNeeded() {
+	recruited := m.source != nil && m.source.standing == Recruited
 	switch {
-	case !m.Light:
+	case !m.Light, !recruited && !m.head.Voters.Names(m.Self.Name), !m.shedThin():
 		return
-	case m.source != nil && m.source.standing == Recruited:
+	case recruited:
 		m.logger.Warn("the cluster lacks a voter, so this light node is a full one until it restarts")
-	case m.head.Voters.Names(m.Self.Name):
-		m.logger.Warn("this light node was a voter when it stopped, so it is a full one until it restarts")
 	default:
-		return
+		m.logger.Warn("this light node was a voter when it stopped, so it is a full one until it restarts")
 	}
-	m.Light, m.record.Light = false, false
+	m.Light, m.record.Light, m.interest = false, false, ownInterest{}
 	m.record.Serial++
 	// Or it would first write all that is still in its memory, though the bucket has that.
 	m.disk.replace = m.disk.replace || m.disk.synced < m.disposableOnDisk()

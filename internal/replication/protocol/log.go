@@ -19,6 +19,7 @@ type log struct {
 	baseOffset int64
 	baseSize   int64
 	baseMemory int64
+	thin       deque.Deque[entry.Index] // the entries that are, in order
 	items      deque.Deque[logItem]
 }
 
@@ -121,6 +122,9 @@ func (l *log) append(r entry.Record, now MonoTime) {
 	if !r.Follows(last) {
 		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
 	}
+	if r.Thin() {
+		l.thin.Push(r.Index)
+	}
 	offset := l.offset(last.Index) + int64(len(r.Bytes())) + entry.OverheadBytes
 	l.items.Push(logItem{r, now, offset, l.size(last.Index) + r.Size(), l.memory(last.Index) + r.MemoryBytes()})
 }
@@ -136,7 +140,27 @@ func (l *log) restage(stage func(*entry.Entry) entry.Record) {
 	}
 }
 
-func (l *log) dropAfter(index entry.Index) { l.items.Truncate(int(index - l.base.Index)) }
+// thinThrough counts the thin entries up to and including index.
+func (l *log) thinThrough(index entry.Index) int {
+	return sort.Search(l.thin.Len(), func(i int) bool { return *l.thin.At(i) > index })
+}
+
+// wholeThrough returns the entry before the first thin one after index, or else the last.
+func (l *log) wholeThrough(after entry.Index) entry.Index {
+	if i := l.thinThrough(after); i < l.thin.Len() {
+		return *l.thin.At(i) - 1
+	}
+	return l.lastIndex()
+}
+
+func (l *log) hasThin(after, through entry.Index) bool {
+	return l.thinThrough(after) < l.thinThrough(through)
+}
+
+func (l *log) dropAfter(index entry.Index) {
+	l.items.Truncate(int(index - l.base.Index))
+	l.thin.Truncate(l.thinThrough(index))
+}
 
 // trimTo drops the oldest entries, none past limit, until the rest are within size.
 func (l *log) trimTo(size int64, limit entry.Index) {
@@ -147,6 +171,7 @@ func (l *log) trimTo(size int64, limit entry.Index) {
 	dropped := int(base - l.base.Index)
 	l.base, l.baseOffset, l.baseSize, l.baseMemory = l.position(base), l.offset(base), l.size(base), l.memory(base)
 	l.items.DropFront(dropped)
+	l.thin.DropFront(l.thinThrough(base))
 }
 
 // accept makes the log pass through entries, the first of which must follow a

@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/interest"
 )
 
 // A Message is a pointer to one of the types below, or to one of the App's own.
@@ -36,7 +37,15 @@ type Append struct {
 	NamesRest bool // the store takes one write a second to a name
 	Standing  MemberState
 	Line      Line
+
+	// MayThin says that the follower is light, and may be sent thin entries. Interest
+	// is then the id of the filter by which they were chosen, or 0. See thin.go.
+	MayThin  bool
+	Interest uint64
 }
+
+// An Interest tells the node from which a light one gets its entries whose large values it wants.
+type Interest struct{ Filter *interest.Filter }
 
 // A Relay asks a follower to pass an Append on, with its entries through a position.
 type Relay struct {
@@ -89,11 +98,12 @@ type Ack struct {
 	RecordSerial  uint64 // petitions up to this one are withdrawn
 	Restoring     bool   // or a guest: either way it must not vote
 	Leaving       bool
-	DiskFull      bool // its disk takes no more of the backlog
-	Diskless      bool // it has no disk lease, so this vouches for no read
-	ReachesBucket bool // it can, though the leader is ailing
-	Light         bool // it keeps no log,
-	HasRoom       bool // but has the disk to be a full node
+	DiskFull      bool   // its disk takes no more of the backlog
+	Diskless      bool   // it has no disk lease, so this vouches for no read
+	ReachesBucket bool   // it can, though the leader is ailing
+	Light         bool   // it keeps no log,
+	HasRoom       bool   // but has the disk to be a full node
+	SparePercent  uint64 // of the entries' bytes, that a light node does not want
 
 	Settings head.Settings // that it asks for; zero in most
 	Zone     string

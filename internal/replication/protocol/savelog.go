@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -41,7 +40,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 		m.record.Serial++
 	}
 	// No leader is sealed out while the bucket takes no puts: see trial.go.
-	if s.saved && s.last == m.log.last() || m.landedSent < due {
+	if s.saved && s.last == m.lastWhole() || m.landedSent < due {
 		return
 	}
 	m.showSaving()
@@ -50,7 +49,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	}
 	m.seal(m.head.LastEpoch(), true)
 	m.record.Holds, s.saved = m.holdsThrough(), false
-	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Process: m.Self.Incarnation, Sealed: true}
+	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.lastWhole(), Process: m.Self.Incarnation, Sealed: true}
 	if m.log.contains(m.storedTip()) {
 		log.Base = m.storedTip()
 	}
@@ -70,8 +69,11 @@ func (m *Machine) showSaving() {
 }
 
 func (m *Machine) saveLog(s *logSave, log head.SavedLog) {
+	if m.log.hasThin(log.Base.Index, log.Last.Index) { // those are in the bucket or the spill
+		log.Base = m.storedTip()
+	}
 	s.saving, s.last = true, log.Last
-	m.env.SaveLog(log, m.log.entriesAfter(log.Base.Index, math.MaxInt64), func(err error) {
+	m.env.SaveLog(log, m.log.entries(log.Base.Index, log.Last.Index), func(err error) {
 		s.saving, s.saved, s.retryAt = false, err == nil, m.now+m.retryPause()
 		if err != nil {
 			m.logger.Error("cannot save the log in the bucket, and will try again", "error", err)

@@ -165,6 +165,10 @@ func (m *Machine) maybeSpill() {
 	}
 	// Entries that came during a restore are otherwise shown only with the next, and a stuck node takes no more.
 	m.publish(through)
+	if through = min(through, m.log.wholeThrough(after.Index)); through == after.Index {
+		m.copySpillOverThin()
+		return
+	}
 	var chunks [][]entry.Record
 	var sizes []int64
 	start := after.Index

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/interest"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
@@ -161,7 +162,18 @@ func (c *coder) proposal(p **store.Proposal) {
 	}
 }
 
-func (c *coder) entries(entries *[]*entry.Entry) {
+func (c *coder) filter(f **interest.Filter) {
+	if !c.present(*f != nil) {
+		return
+	}
+	if c.decoding {
+		*f = interest.ReadFilter(&c.in)
+	} else {
+		c.out = (*f).Append(c.out)
+	}
+}
+
+func (c *coder) entries(entries *[]*entry.Entry, mayThin bool) {
 	n := uint64(len(*entries))
 	numbers(c, &n)
 	if !c.decoding {
@@ -174,7 +186,11 @@ func (c *coder) entries(entries *[]*entry.Entry) {
 		c.in.Fail("entries are missing")
 		return
 	}
-	decoded, err := entry.DecodeAll(c.frames[:n])
+	decode := entry.DecodeAll
+	if mayThin {
+		decode = entry.DecodeThinOrWhole
+	}
+	decoded, err := decode(c.frames[:n])
 	c.check(err)
 	*entries = decoded
 	c.frames = c.frames[n:]

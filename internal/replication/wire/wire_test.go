@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/interest"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
@@ -30,6 +31,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 		head.NodeVersion{Node: head.Node{Serial: 4, Seen: h.Mark()}, ETag: "tag"},
 		head.Member{Name: "leader", Incarnation: 3},
 		[]int64{2, 1 << 50},
+		interest.NewFilter([]interest.Prefix{interest.PrefixOf([]byte("key"))}),
 		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},
 	}
 	v := reflect.ValueOf(m).Elem()
@@ -92,5 +94,23 @@ func TestAReplyCarriesARenewalsTTLs(t *testing.T) {
 		{TTL: store.LeaseTTLMax}, {}, {TTL: 2, Expiry: 7, Pending: true}, {Refusal: store.OtherSender - 1}}}}
 	if got, err := Decode(Encode(sent)); err != nil || !reflect.DeepEqual(got[0], sent) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestOnlyAnAppendThatSaysSoMayHaveThinEntries(t *testing.T) {
+	change := entry.KeyValue{Key: []byte("key"), Value: entry.ValueOf(make([]byte, 5000)), Version: 1}
+	whole := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{change}})
+	thin := []*entry.Entry{whole.Thinned(), entry.Next(whole.Position, 1, entry.Stamp{}, entry.Body{})}
+	got, err := Decode(Encode(&protocol.Append{Entries: thin, MayThin: true}))
+	if err != nil || !reflect.DeepEqual(got[0].(*protocol.Append).Entries, thin) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if e := thin[0]; !e.Thin() || thin[1].Thin() || e.Position != whole.Position || len(e.Bytes()) > 100 || !e.Changes[0].NeedsLoading() || whole.Changes[0].NeedsLoading() {
+		t.Errorf("%+v is not the thin form of %+v", e, whole)
+	}
+	for _, m := range []protocol.Message{&protocol.Append{Entries: thin}, &protocol.Fetched{Entries: thin}, &protocol.Custody{Entries: thin}} {
+		if _, err := Decode(Encode(m)); err == nil {
+			t.Errorf("a %T is taken with a thin entry", m)
+		}
 	}
 }

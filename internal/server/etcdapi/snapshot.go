@@ -243,7 +243,7 @@ func LoaderWith(records []entry.Record, load store.Loader) store.Loader {
 	written := map[entry.ValueID][]byte{}
 	for _, r := range records {
 		for i := range r.Changes {
-			if kv := &r.Changes[i]; kv.Value.Large() {
+			if kv := &r.Changes[i]; kv.Value.Large() && kv.Value.Loaded() {
 				written[kv.ValueID()] = kv.Value.Stored()
 			}
 		}

@@ -37,10 +37,19 @@ func (w *watchedValues) take() (kvs []values.Change) {
 
 // NoteWatched is for a change of a recent record that has a watcher who wants previous values, and so will want this one.
 func (h *History) NoteWatched(kv *entry.KeyValue) {
-	if h.light.Load() && kv.Value.Large() {
+	if h.light.Load() && kv.Value.Large() && kv.Value.Loaded() {
 		h.watched.mu.Lock()
 		defer h.watched.mu.Unlock()
 		h.watched.kvs = append(h.watched.kvs, values.Change{New: kv})
+	}
+}
+
+// noteFetches tells Options.NoteFetch of the values among kvs that came in thin records.
+func (h *History) noteFetches(kvs []*entry.KeyValue) {
+	for _, kv := range kvs {
+		if h.options.NoteFetch != nil && kv.ModRevision >= h.forgottenBefore.Load() {
+			h.options.NoteFetch(kv.Key)
+		}
 	}
 }
 

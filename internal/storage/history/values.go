@@ -21,7 +21,7 @@ import (
 
 // A large value is looked for in four places: the recent record that wrote it, the local cache, the other nodes' caches,
 // and the bucket. The first and the last have every value between them, since a record stays in memory until the bucket
-// holds it, or the spill does in its place. The caches only save time, unless the bucket loses a value.
+// holds it, or the spill does in its place. (A light node's record may be thin, and the full nodes then have it whole.) The caches only save time, unless the bucket loses a value.
 
 const (
 	// diskReadsMax bounds the threads that wait for the disk, for all callers together.
@@ -118,6 +118,9 @@ func (h *History) loadMissing(ctx context.Context, kvs []*entry.KeyValue, missin
 		wanted[j] = kvs[i]
 	}
 	caches := h.light.Load() && store.UnloadedBytes(wanted) <= cachedLoadBytesMax
+	if caches {
+		h.noteFetches(wanted)
+	}
 	rest := h.askPeers(ctx, wanted, func(j int, value []byte) {
 		if kvs[missing[j]] = wanted[j].WithValue(slices.Clone(value)); caches {
 			h.options.Values.Put(wanted[j].ValueID(), value)

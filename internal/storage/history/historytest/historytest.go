@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/interest"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -45,6 +46,8 @@ type Options struct {
 	Peers  peers.Nodes
 	// LightBytes is the History's.
 	LightBytes int64
+	// Thin has two entries in three reach History thin, as far as they have large values. A peer has those until the bucket does.
+	Thin bool
 	// LongValues has Scribble write some that a chunk keeps apart.
 	LongValues bool
 	// WholeChunks have the previous values that the cache lacks too.
@@ -61,16 +64,17 @@ type Node struct {
 	// States has the state at each revision.
 	States map[int64]*store.State
 
-	t         testing.TB
-	options   Options
-	archive   *archive.Archive
-	spill     *archive.Spill
-	state     *store.State
-	head      head.Version
-	unflushed []entry.Record
-	flushed   map[entry.Index]*store.State // at the end of each chunk
-	stop      func()                       // ends History's Run
-	absent    bool                         // History is not told of commits
+	t               testing.TB
+	options         Options
+	archive         *archive.Archive
+	spill           *archive.Spill
+	state           *store.State
+	head            head.Version
+	unflushed       []entry.Record
+	flushed         map[entry.Index]*store.State // at the end of each chunk
+	stop            func()                       // ends History's Run
+	flushedRevision atomic.Int64
+	absent          bool // History is not told of commits
 
 	mu          sync.Mutex // guards the next two
 	records     []entry.Record
@@ -99,7 +103,9 @@ func (n *Node) Restart() {
 		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
 		LightBytes: n.options.LightBytes, LightGrace: time.Minute,
 	})
-	n.History.SetPeers(n.options.Peers)
+	if n.History.SetPeers(n.options.Peers); n.options.Thin {
+		n.History.SetPeers(voter{n})
+	}
 	n.Flush()
 	n.History.Reset(n.state)
 	ctx, cancel := context.WithCancel(n.t.Context())
@@ -183,9 +189,28 @@ func (n *Node) commit(body entry.Body) {
 			n.mu.Unlock()
 		}
 	}
+	if n.options.Thin && record.Index%3 != 0 && interest.NewFilter(nil).CanSpare(record.Entry) {
+		record.Entry = record.Thinned()
+	}
 	if !n.absent {
 		n.History.Publish(state, record)
 	}
+}
+
+// A voter is the peer of a Node with Options.Thin.
+type voter struct{ *Node }
+
+func (voter) Names() []string { return []string{"voter"} }
+
+func (v voter) Values(ctx context.Context, _ string, kvs []*entry.KeyValue) ([][]byte, error) {
+	err := wait.Sleep(ctx, time.Millisecond)
+	found := make([][]byte, len(kvs))
+	for i, kv := range kvs {
+		if kv.ModRevision > v.flushedRevision.Load() {
+			found[i] = v.Loaded(kv).Value.Stored()
+		}
+	}
+	return found, err
 }
 
 // Put sets a key.
@@ -282,6 +307,7 @@ func (n *Node) FlushSome(entries int) {
 		}
 	}
 	n.putHead()
+	n.flushedRevision.Store(n.head.Tip.Revision)
 	n.History.SetHead(n.head.Head)
 	if err := n.spill.Trim(n.head.Tip.Index); err != nil {
 		n.t.Fatal(err)
