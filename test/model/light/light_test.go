@@ -14,14 +14,17 @@ type rules struct {
 	neverBids   bool
 	namedIsFull bool // one that finds its name among the voters turns full
 	recruits    bool // the leader may ask one to
+	shedsThin   bool // it turns full only once the bucket has its thin entries
+	offersWhole bool // a takeover gets its log only up to the first of the others
 }
 
 // A node counts entries, since there is one history.
 type node struct {
 	startsLight, light bool
 	held, onDisk       int
-	acked              int  // as the leader has it, from this process
-	named, same        bool // among the voters, and as this very process
+	acked              int             // as the leader has it, from this process
+	named, same        bool            // among the voters, and as this very process
+	thin               [writesMax]bool // the entries that it holds without their values
 }
 
 // There are two voters, of which both confirm a write and one closes an epoch, or else none.
@@ -29,6 +32,17 @@ type state struct {
 	nodes                       [nodes]node
 	leader                      int // or -1
 	written, confirmed, flushed int
+	inheritedThin               bool
+}
+
+// whole returns how far v's log goes on from the bucket before it has a thin entry.
+func (s *state) whole(v node) int {
+	for i := s.flushed; i < v.held; i++ {
+		if v.thin[i] {
+			return i
+		}
+	}
+	return v.held
 }
 
 func (s *state) voters() (n int) {
@@ -44,6 +58,9 @@ func (r rules) next(s state) (all []state) {
 	step := func(possible bool, change func(*state)) {
 		if n := s; possible {
 			change(&n)
+			for i := range n.nodes {
+				clear(n.nodes[i].thin[:n.flushed]) // which no longer matter
+			}
 			all = append(all, n)
 		}
 	}
@@ -53,17 +70,18 @@ func (r rules) next(s state) (all []state) {
 			held = min(held, v.acked)
 		}
 		step(led && v.held < s.written, func(n *state) { n.nodes[i].held++ })
+		step(led && v.held < s.written && v.light, func(n *state) { n.nodes[i].thin[v.held], n.nodes[i].held = true, v.held+1 })
 		step(!v.light, func(n *state) { n.nodes[i].onDisk = v.held })
 		step(led && !v.light, func(n *state) { n.nodes[i].acked = v.onDisk })
 		step(led && v.light && !r.acksNothing, func(n *state) { n.nodes[i].acked = v.held })
-		step(v.light && (led && r.recruits || v.named && r.namedIsFull), func(n *state) { n.nodes[i].light = false })
+		step(v.light && (led && r.recruits || v.named && r.namedIsFull) && (s.whole(v) == v.held || !r.shedsThin), func(n *state) { n.nodes[i].light = false })
 		step(true, func(n *state) { // it crashes, and starts again with its flag
 			n.nodes[i] = node{startsLight: v.startsLight, light: v.startsLight, held: v.onDisk, onDisk: v.onDisk, named: v.named}
 			if s.leader == i {
 				n.leader = -1
 			}
 		})
-		step(!led && (!v.light || !r.neverBids), func(n *state) { n.takeOver(i) })
+		step(!led && (!v.light || !r.neverBids), func(n *state) { n.takeOver(i, r) })
 		// The bucket has all that went before a change, so the two sets need not be in force together.
 		for j, w := range s.nodes[:i] {
 			step(led && s.flushed == s.written && v.acked > 0 && w.acked > 0 && (s.leader == i || s.leader == j), func(n *state) {
@@ -80,16 +98,21 @@ func (r rules) next(s state) (all []state) {
 }
 
 // takeOver goes on from the longest log among the voters' nodes.
-func (s *state) takeOver(leader int) {
+func (s *state) takeOver(leader int, r rules) {
 	s.leader, s.written = leader, max(s.flushed, s.nodes[leader].held)
 	for _, v := range s.nodes {
-		if v.named {
-			s.written = max(s.written, v.held)
+		offered := v.held
+		if r.offersWhole {
+			offered = s.whole(v)
+		}
+		if v.named && offered > s.written {
+			s.written, s.inheritedThin = offered, offered > s.whole(v)
 		}
 	}
 	for i := range s.nodes {
 		v := &s.nodes[i]
 		v.held, v.onDisk, v.acked = min(v.held, s.written), min(v.onDisk, s.written), 0
+		clear(v.thin[v.held:])
 	}
 }
 
@@ -102,9 +125,14 @@ func (r rules) broken(s state) string {
 			return "a light process leads"
 		case v.light && v.same:
 			return "a light process votes"
+		case v.onDisk > s.whole(v):
+			return "a thin entry is on a disk"
+		case s.inheritedThin:
+			return "a leader inherits a thin entry"
 		case v.named && max(v.onDisk, s.flushed) < s.confirmed:
 			return "a voter's disk lacks a confirmed write"
 		}
+		// One that has thin entries must wait for a flush. The leader thins none for a node that it names, which this model leaves out.
 		canLead = canLead || v.named && (!v.light || r.namedIsFull)
 	}
 	if s.voters() > 0 && !canLead {
@@ -132,11 +160,13 @@ func (r rules) search() string {
 
 func TestNothingRestsOnALightProcessAndEachRuleIsNeeded(t *testing.T) {
 	for r, want := range map[rules]string{
-		{true, true, true, true}:  "",
-		{false, true, true, true}: "a light process votes",
-		{true, false, true, true}: "a light process leads",
-		{true, true, false, true}: "no voter's node can take over",
-		{true, true, true, false}: "the full node is never replaced",
+		{true, true, true, true, true, true}:  "",
+		{true, true, true, true, false, true}: "a thin entry is on a disk",
+		{true, true, true, true, true, false}: "a leader inherits a thin entry",
+		{false, true, true, true, true, true}: "a light process votes",
+		{true, false, true, true, true, true}: "a light process leads",
+		{true, true, false, true, true, true}: "no voter's node can take over",
+		{true, true, true, false, true, true}: "the full node is never replaced",
 	} {
 		if got := r.search(); got != want {
 			t.Errorf("%+v: got %q, want %q", r, got, want)
