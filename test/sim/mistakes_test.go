@@ -259,6 +259,8 @@ var mistakes = []mistake{
 	{name: "a bidder leads an epoch in which it has followed another", story: "TestABidderThatHasFollowedAnotherWinner", edits: []edit{
 		{"replication/protocol/takeover.go", "if m.followed == next.Epoch {", "if false {"},
 		{"replication/protocol/takeover.go", "if a.target.Index < m.settled || !m.Holds(a.from) || slices.ContainsFunc(a.fetched, undoes) {", "if undoes == nil {"}}},
+	{name: "a bidder leads an epoch in which it has acknowledged another's entries", story: "TestALateBidderKeeps", edits: []edit{
+		{"replication/protocol/takeover.go", "if m.followed == next.Epoch {", "if false {"}}},
 	{name: "a bidder gives no notice", story: "TestAWinnerThatGaveNotice", edits: []edit{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
@@ -299,6 +301,8 @@ var mistakes = []mistake{
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"replication/protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
 		{"replication/protocol/announce.go", announceReadsRecords, "listed = true\nanswered()\n_ = (func(final bool, err error) {"}}},
+	{name: "a second winner ignores what the records have seen", story: "TestASecondWinnerConfirmsNothingThoughItsDismissal", edits: []edit{
+		{"replication/protocol/directory.go", "m.othersSaw = m.othersSaw.With(k).Beyond(&m.head.Head)", ""}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
 		{"format/head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
 		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -68,6 +69,33 @@ func TestASecondWinnersWordDoesNotCloseTheFirstOnesEpoch(t *testing.T) {
 		w.clearWeatherOf(later, learner)
 		w.idle, w.forked = false, true
 		w.runFor(2 * w.config.Lease)
+	})
+}
+
+// The seals are the usual ones, and one voter would answer the dismissals of both winners. So only the first one's record stops the second.
+func TestASecondWinnerConfirmsNothingThoughItsDismissalGetsThrough(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		resume := pause(w, old)
+		later, first := w.holdUpAPlainBid(2*second, w.others(old))
+		later.weather.refusesReads = true
+		w.finely("the first has won", func() bool { return w.holder() == first })
+		reconnect := w.isolate(later)
+		old.weather = outOfReach
+		resume()
+		w.confirmUnflushed(first, old)
+		first.losePower()
+		w.replaceHead(last)
+		w.finely("the bid has landed", func() bool { return w.holder() == later })
+		later.weather = weather{}
+		reconnect()
+		w.idle, w.forked = false, true
+		for end := w.now + w.config.Lease; w.now < end; w.runFor(10 * ms) {
+			w.expect(!later.process.replica.Status().Leading, "the second winner does not serve")
+		}
 	})
 }
 
@@ -194,6 +222,24 @@ func TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce(t *testing.T) 
 // Its bid was over a later head than the other's, so the other's head does not tell it that it has lost. It
 // hears late that it has won, and by then it has helped the other to confirm writes, which its own log of that epoch would lack.
 func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t *testing.T) {
+	tellOfALateBidder(t, func(w *world, _, other *node, opening entry.Index) {
+		w.finely("the other has confirmed a write", func() bool { return w.shown > opening })
+	})
+}
+
+// Here nothing tells it that those entries are committed.
+func TestALateBidderKeepsWhatItAcknowledgedThoughItNeverHearsOfTheCommit(t *testing.T) {
+	tellOfALateBidder(t, func(w *world, late, other *node, opening entry.Index) {
+		heal := w.cut([]*node{late}, []*node{other})
+		w.finely("it has the first entry", func() bool { return late.process.replica.Status().Last.Index >= opening })
+		w.runFor(10 * ms)
+		w.cut([]*node{other}, []*node{late})
+		heal()
+		w.finely("the other has committed that", func() bool { return w.shown >= opening })
+	})
+}
+
+func tellOfALateBidder(t *testing.T, serve func(w *world, late, other *node, opening entry.Index)) {
 	// Only about one telling in ten has the order that would lose them.
 	tellTimes(t, 6**tellings, rollbackPlan(3), func(w *world) {
 		w.afterRenewal()
@@ -220,7 +266,7 @@ func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t 
 		other.weather = weather{}
 		// It dies before it puts another head, which would halt the late one.
 		opening, end := other.process.replica.Status().Last.Index+1, w.now+2*second
-		w.finely("the other has confirmed a write", func() bool { return w.shown > opening })
+		serve(w, late, other, opening)
 		w.expect(w.now < end, "it has served in time")
 		other.kill()
 		shown := w.shown

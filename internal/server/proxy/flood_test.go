@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,6 +42,36 @@ func TestAProxyPassesARefusalOnUnlessOnlyItsOwnCopyRanOutOfTime(t *testing.T) {
 	must(t, err)
 	if _, err := c.Put(t.Context(), "quick", ""); !errors.Is(err, rpctypes.ErrTooManyRequests) || quick.Load() != 1 {
 		t.Errorf("after %d copies: %v", quick.Load(), err)
+	}
+}
+
+// Some come back while their connection's reader is still beginning others. It needs no flood, and so runs under the race detector too.
+func TestAProxyPassesOnThousandsOfRefusalsAtOnce(t *testing.T) {
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		if len(p.Command.Txn.GetSuccess()) == 0 {
+			return node.Submit(ctx, p)
+		}
+		return store.Result{Revision: 1, Refusal: store.Overloaded}, nil
+	}}, etcdapi.Options{})
+	kv := pb.NewKVClient(connect(t, start(t, proxy.Config{Endpoints: []string{address}})))
+	var (
+		calls    sync.WaitGroup
+		refusals atomic.Int32
+	)
+	for range 3000 {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := kv.Put(ctx, &pb.PutRequest{Key: []byte("turned away")}); err == nil {
+				t.Error("a write that was turned away has succeeded")
+			} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+				refusals.Add(1)
+			}
+		})
+	}
+	if calls.Wait(); refusals.Load() == 0 {
+		t.Error("no caller has heard the refusal")
 	}
 }
 
