@@ -31,4 +31,6 @@ A reader who wrote none of the changes compared the tests of 45c79c0a and 8184b5
 | `TestEmptyNodeGetsPastADamagedChunkUnderLoad` | It no longer damages a chunk's values under load. | A second case. |
 | Eleven stories of a second winner | They run only with final seals, which are not the default. | A story that lets the dismissal through before the cut. |
 
+[Page 1170](../1170-ci-within-its-cores.md#the-tests-that-had-become-weaker) says what became of the other six.
+
 `TestOneWriteASecondToANameNeedNotCostAFailoverASecond` and `TestAProxyThatLacksProcessorTimeGoesOnConfirmingInAnOverload` are of bugs that count as mended, but run only with `-full` and `-known`.
