@@ -425,6 +425,7 @@ Each is true of the commits that it names.
 - [1072](1072-cleaning-evenly.md) Cleaning the cache evenly
 - [1073](1073-a-line-for-a-contested-key.md) A line for a contested key
 - [1074](1074-figures-of-earlier-builds.md) Figures of earlier builds
+- [1170](1170-ci-within-its-cores.md) CI within its cores
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
 - [1120](1120-the-whole-target-on-nine-machines.md) The whole target on nine machines
 

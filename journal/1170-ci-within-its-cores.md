@@ -1,0 +1,47 @@
+# 1170: CI within its cores
+
+**The problem.** `.ci/run` took 1,240 to 1,360 s and 34,000 core-seconds on 32 cores, at a load of 170 to 250. None of four whole runs passed, each for another test.
+
+## Why tests starved
+
+Linux gave each job an equal share, and the simulation did give way: it had 3.5 cores while the other tests ran. The fault was among those others.
+A job is booked for the cores that it had when it was last recorded. One that computes on every core has whatever was left then, perhaps 3.5, and takes whatever is left now.
+So while one of those ran the machine was always full, and a story's burst got no more than its equal share.
+The worst was one of test/upgrade: thirteen clusters with the race detector, in one share.
+
+| change | what it gained by itself |
+|---|---|
+| The tests of storage, the store and the watch hub get a quarter of the cores, at nice 5. The release's builds run at nice 10. | It takes 4,600 core-seconds out of the pool of the stories, which is now booked to 0.75 and not 0.85. |
+| test/upgrade runs three clusters at a time, and the README's command four packages. | Not measured apart. |
+| The race detector leaves out bcrypt's rounds. They read only copies, whose making it sees. | They were 11% of the nodes' time in a sample of three tests, one of which signs in. |
+| `GORACE=clear_shadow_mmap_threshold` of 8 MiB. The detector then writes its record of a large allocation, where it had mapped fresh pages. | 70 to 54 core-seconds, in a test of large values. Nothing in one of small values. |
+| `GOGC=300` for the tests that compute. Nodes keep their own governor. | With 400, 137 to 109 core-seconds in the largest test of the watch hub. |
+| A mistake's own seed is tried alone, and its story stops at the first verdict. `-reseed` notes the seeds that have moved. | 1,890 to 1,140 core-seconds, of which 590 were stale seeds. |
+
+## What was tried and left
+
+| idea | result |
+|---|---|
+| `GOMAXPROCS=4` for every job | 10 to 14% less in five tests. But it turns off the nodes' governor of processors, which CI would then not run. |
+| A timer slack of 0.5 ms, since the runtime's monitor thread takes 17% of a lightly loaded node | 2 to 9% less. It would change every test's timing. |
+| Huge pages for the detector's shadow | No gain beyond the noise. |
+| No instrumentation in zstd and S2 | They read and write Cairn's buffers, so a race on those could be missed. |
+| The simulation's collector at 200 or 400 in place of 1,000 | 10% and 5% slower on four cores. It is now at 500, for half the memory. |
+
+## Tests that failed by chance
+
+| test | cause | what was done |
+|---|---|---|
+| `TestLongSnapshotIsSparedAndDoesNotHoldUpFolding` | Its fake sleep returns at once, so the snapshot went on beside a collection for as long as the scheduler allowed: from 3 to 10 steps in 300 runs. | It also runs with a sleep that outlasts every collection. Only that counts the steps, which are always 10. |
+| `TestABadEventIsCaught`, `TestAWriteWhoseReplyIsLostTakesEffectOnce` | An open loop of compare-and-sets on a few keys. Once behind, each write conflicts with all that wait, and it never catches up. | The test slows its arrivals while 100 writes wait. On part of one core the package passed in 53 s, and before it did not end in 60. |
+| `TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions` | Thirteen clusters in one share, and bcrypt under the detector. | As above. |
+
+## The tests that had become weaker
+
+| test | now |
+|---|---|
+| A late bidder's guard | A new story, in which it never hears of the commit, catches the loss of that guard alone. |
+| The proxy's 3,000 refusals | They are back, also under the race detector. |
+| A damaged value under load | It has a story of its own. |
+| A second winner with the usual seals | A new story lets its dismissal through. With the records ignored it ends in two histories. |
+| "Each spilled chunk calls for the next" | Not mended. In 27 plans, the guard changed the chunks spilled after an outage in two, by 4%. No bound tells the two apart. |
