@@ -17,6 +17,7 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | `GORACE=clear_shadow_mmap_threshold` of 8 MiB. The detector then writes its record of a large allocation, where it had mapped fresh pages. | 70 to 54 core-seconds, in a test of large values. Nothing in one of small values. |
 | `GOGC=300` for the tests that compute. Nodes keep their own governor. | With 400, 137 to 109 core-seconds in the largest test of the watch hub. |
 | A mistake's own seed is tried alone, and its story stops at the first verdict. `-reseed` notes the seeds that have moved. | 1,890 to 1,140 core-seconds, of which 590 were stale seeds. |
+| A head's envelope is written and checked without scanning its JSON twice more. | 14% of the simulation's time. |
 
 ## What was tried and left
 
@@ -25,6 +26,7 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | `GOMAXPROCS=4` for every job | 10 to 14% less in five tests. But it turns off the nodes' governor of processors, which CI would then not run. |
 | A timer slack of 0.5 ms, since the runtime's monitor thread takes 17% of a lightly loaded node | 2 to 9% less. It would change every test's timing. |
 | Huge pages for the detector's shadow | No gain beyond the noise. |
+| The simulation's walk of memory skips fields that hold no pointer | Nothing: it is 10% either way. |
 | No instrumentation in zstd and S2 | They read and write Cairn's buffers, so a race on those could be missed. |
 | The simulation's collector at 200 or 400 in place of 1,000 | 10% and 5% slower on four cores. It is now at 500, for half the memory. |
 

@@ -33,7 +33,24 @@ func wrap(v any) []byte { return wrapAs(recordFormat, v) }
 
 func wrapAs(format int, v any) []byte {
 	body := mustMarshal(v)
-	return mustMarshal(envelope{format, xxhash.Sum64(body), body})
+	return append(append(opening(format, body), body...), '}')
+}
+
+// opening is all that precedes the body in an envelope. With it, JSON's encoder and decoder need not scan the body again.
+func opening(format int, body []byte) []byte {
+	return fmt.Appendf(nil, `{"format":%d,"checksum":"%d","body":`, format, xxhash.Sum64(body))
+}
+
+// asWritten returns b's envelope if wrapAs has made it, in a format that this build writes.
+func asWritten(b []byte) (envelope, bool) {
+	_, rest, _ := bytes.Cut(b, []byte(`"body":`))
+	body, closed := bytes.CutSuffix(rest, []byte("}"))
+	for _, format := range []int{Format, recordFormat} {
+		if closed && bytes.Equal(b[:len(b)-len(rest)], opening(format, body)) {
+			return envelope{Format: format, Body: body}, true
+		}
+	}
+	return envelope{}, false
 }
 
 func mustMarshal(v any) []byte {
@@ -51,6 +68,9 @@ func CheckEnvelope(b []byte) error {
 }
 
 func open(b []byte) (e envelope, err error) {
+	if e, ok := asWritten(b); ok {
+		return e, nil
+	}
 	if err := json.Unmarshal(b, &e); err != nil {
 		return e, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
