@@ -47,6 +47,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [1082](1082-the-target-on-nine-machines.md) The target on nine machines
 - [1083](1083-where-the-time-goes.md) Where the time goes at the target
 - [1110](1110-no-collapse-after-a-stall.md) No collapse after a stall
+- [1111](1111-a-slow-leader-hands-over.md) A slow leader hands over
 - [1081](1081-who-is-doing-it.md) Who is doing it: a meter that runs only while somebody looks
 - [1180](1180-settings-while-it-runs.md) Settings change while the cluster runs: an override in the log
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever

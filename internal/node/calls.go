@@ -28,6 +28,7 @@ const (
 	askLoad
 	tellSpending
 	askUpload
+	askPace
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -184,6 +185,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		}
 	case tellSpending:
 		c.API.Throttle.Hear(question[1:])
+	case askPace:
+		answer = (*member)(c).ownPace()
 	case askServes:
 		answer = codec.AppendBool(nil, (*member)(c).serves())
 	case askStays:

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/cairn-kv/cairn/internal/process/pace"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
@@ -26,6 +27,8 @@ type Host struct {
 	// Serving, unless it is nil, is given the node's status, which is Ready only while clients are let in.
 	// After a recovery the node starts over, and calls both again.
 	Serving func(status func() protocol.Status)
+
+	readPace func() (pace.Reading, error) // replaces pace.Read, unless it is nil
 }
 
 // ErrKilled, as the cause of the end of Run's context, stops the node without a word to anyone.
