@@ -50,6 +50,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [1111](1111-a-slow-leader-hands-over.md) A slow leader hands over
 - [1081](1081-who-is-doing-it.md) Who is doing it: a meter that runs only while somebody looks
 - [1180](1180-settings-while-it-runs.md) Settings change while the cluster runs: an override in the log
+- [1181](1181-who-changed-it.md) Who changed it, and taking one user's writes back
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 - [671](671-clients-spread-and-keep-to-their-zone.md) Clients spread, and keep to their zone
 - [761](761-a-crowd-on-starved-nodes.md) A crowd on starved nodes

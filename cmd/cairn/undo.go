@@ -21,13 +21,17 @@ func undoCommand() *cobra.Command {
 		Long: "Put the keys under a prefix back as they were at a revision or a time, in the running cluster.\n\n" +
 			"It shows what will change, and asks. The past comes from the bucket, so it may have been compacted.\n" +
 			"Watchers see ordinary writes. A key that changes after it was shown is left alone, and named.\n" +
+			"With --by it takes back only that user's writes, and names the keys that others have changed since. It then needs\n" +
+			"no PREFIX and no moment, and goes through all the keys and history.\n" +
 			"If interrupted, run it again with the --revision that its error names.",
 		Example: `  cairn undo /registry/configmaps/shop/ --time "10m ago" --bucket s3://my-bucket/prod`,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	source := newBucketFlag(cmd, "bucket", "the cluster's bucket, or a backup of it").withKeys(newKeyFlag(cmd))
 	moment := momentFlags(cmd, "put the keys back as they were")
-	cmd.MarkFlagsOneRequired("revision", "time")
+	by := cmd.Flags().String("by", "", "take back only this `user`'s writes since that moment")
+	ignoreEnvironment(cmd.Flags(), "by") // where it says how `cairn top` ranks
+	cmd.MarkFlagsOneRequired("revision", "time", "by")
 	var cluster clientFlags
 	cluster.add(cmd.Flags(), "who may read and write the prefix")
 	// This lets a script undo. It is off because an undo also drops the good writes since that moment, so someone should
@@ -39,7 +43,14 @@ func undoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if strings.TrimSpace(args[0]) == "" && *yes {
+		prefix := strings.Join(args, "")
+		switch {
+		case cmd.Flags().Changed("by") && *by == "":
+			return errors.New("--by is empty: give a user's name, or leave it out to take back everybody's writes")
+		case *by != "":
+		case len(args) == 0:
+			return errors.New("give the PREFIX of the keys to put back")
+		case strings.TrimSpace(prefix) == "" && *yes:
 			return errors.New("the prefix is empty, which means every key, so leave out --yes and read the list first")
 		}
 		past, isBackup, err := source.openAt(cmd, at)
@@ -68,7 +79,7 @@ func undoCommand() *cobra.Command {
 			return err
 		}
 		defer live.Close()
-		plan, err := undo.NewPlan(ctx, undo.Source{Archive: past, IsBackup: isBackup}, live.Client, args[0], at)
+		plan, err := undo.NewPlan(ctx, undo.Source{Archive: past, IsBackup: isBackup}, live.Client, prefix, *by, at)
 		if err != nil {
 			return err
 		}

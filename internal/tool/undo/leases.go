@@ -47,7 +47,7 @@ func (p *Plan) judgeLeases(ctx context.Context) error {
 	p.changes = slices.DeleteFunc(p.changes, func(c change) bool {
 		ended := p.leases[c.lease()] == leaseEnded
 		if ended {
-			p.expired = append(p.expired, c)
+			p.leftOut = append(p.leftOut, omission{c.key, fmt.Sprintf("its lease %x has ended", c.lease())})
 		}
 		return ended
 	})

@@ -59,6 +59,12 @@ func (c change) verb() string {
 	return "update"
 }
 
+// An omission is a key that a plan leaves out.
+type omission struct {
+	key []byte
+	why string
+}
+
 // A Source has the past.
 type Source struct {
 	*archive.Archive
@@ -69,11 +75,12 @@ type Source struct {
 type Plan struct {
 	live    *clientv3.Client
 	prefix  string
+	user    string // whose writes alone are taken back, if any
 	past    *store.State
 	values  *spool.File
 	deleted *deletions
 	changes []change // in the order of their keys
-	expired []change // are left out, since their key leases have ended
+	leftOut []omission
 
 	source     Source
 	leases     map[int64]leaseFate
@@ -82,20 +89,27 @@ type Plan struct {
 
 // NewPlan compares the prefix at a moment with the present. It reads every value that it will need, and changes nothing.
 // The client must be bound to the archive's cluster.
-func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix string, at archive.RestorePoint) (*Plan, error) {
+// Unless user is empty, the plan has only that user's writes. A moment that is zero stands for the start of the history.
+func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix, user string, at archive.RestorePoint) (*Plan, error) {
+	if user != "" && source.IsBackup {
+		return nil, errors.New("--by needs the cluster's own bucket, since a backup may lack the user's last writes")
+	}
 	a := source.Archive
 	v, err := a.ExistingHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{live: live, prefix: prefix, source: source}
+	if at == (archive.RestorePoint{}) {
+		at.Revision = max(v.Floor.Revision, entry.Origin.Revision)
+	}
+	p := &Plan{live: live, prefix: prefix, user: user, source: source}
 	now, err := p.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	switch {
 	case err != nil:
 		return nil, err
 	case at.Revision > now.Header.Revision:
 		return nil, fmt.Errorf("revision %d is in the future: the cluster is at %d", at.Revision, now.Header.Revision)
-	case at.Revision > v.Tip.Revision:
+	case at.Revision > v.Tip.Revision, user != "" && now.Header.Revision > v.Tip.Revision:
 		if err := reach.Present(ctx, a); err != nil {
 			return nil, err
 		}
@@ -106,7 +120,12 @@ func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix s
 	if p.past.Source().Importing() && !at.Time.IsZero() {
 		return nil, errors.New("that time is before the switch from etcd, and etcd records no times: give --revision")
 	}
-	if err := p.compare(ctx, prefix); err != nil {
+	if user != "" {
+		err = p.traceUser(ctx, v.Manifest)
+	} else {
+		err = p.compare(ctx, prefix)
+	}
+	if err != nil {
 		return nil, err
 	}
 	var wanted []*entry.KeyValue
@@ -250,11 +269,15 @@ func (p *Plan) Show(out io.Writer) error {
 		counts[c.verb()]++
 		fmt.Fprintf(w, "%s %q\n", c.verb(), c.key)
 	}
-	for _, c := range p.expired {
-		fmt.Fprintf(w, "leave  %q: its lease %x has ended\n", c.key, c.past.Lease)
+	for _, o := range p.leftOut {
+		fmt.Fprintf(w, "leave  %q: %s\n", o.key, o.why)
 	}
-	fmt.Fprintf(w, "Back to revision %d, as of %s: %d to create, %d to update, %d to delete, and %d left out.\n",
-		p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339), counts["create"], counts["update"], counts["delete"], counts["leave"]+len(p.expired))
+	if p.user != "" {
+		fmt.Fprintf(w, "The writes of %q after revision %d", p.user, p.past.Revision())
+	} else {
+		fmt.Fprintf(w, "Back to revision %d, as of %s", p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339))
+	}
+	fmt.Fprintf(w, ": %d to create, %d to update, %d to delete, and %d left out.\n", counts["create"], counts["update"], counts["delete"], counts["leave"]+len(p.leftOut))
 	return w.Flush()
 }
 

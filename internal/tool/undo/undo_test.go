@@ -70,7 +70,7 @@ func TestAKeyComesBackOnlyWithTheVeryLeaseThatItHad(t *testing.T) {
 		good := must(c.Delete(ctx, "/", clientv3.WithPrefix())).Header.Revision - 1
 		grantAgain(1)
 		live := overtaken(t, address, "/as it is written", func() { grantAgain(4) })
-		plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
+		plan := must(undo.NewPlan(ctx, source, live, "/", "", archive.RestorePoint{Revision: good}))
 		grantAgain(2)
 		var said strings.Builder
 		must(0, plan.Show(&said))
@@ -104,7 +104,7 @@ func TestAMissingKeyThatIsMadeAndDeletedMeanwhileStaysDeleted(t *testing.T) {
 	good := must(other.Delete(ctx, "/", clientv3.WithPrefix())).Header.Revision - 1
 
 	live := overtaken(t, address, "/during", func() { flicker("/during") })
-	plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
+	plan := must(undo.NewPlan(ctx, source, live, "/", "", archive.RestorePoint{Revision: good}))
 	defer plan.Close()
 	flicker("/before")
 	var said strings.Builder
@@ -126,7 +126,7 @@ func TestAMissingKeyThatIsMadeAndDeletedAsItIsPutBackNeverShowsItsOldValue(t *te
 		must(other.Put(ctx, "/key", "new"))
 		deleted = must(other.Delete(ctx, "/key")).Header.Revision
 	})
-	plan := must(undo.NewPlan(ctx, source, live, "/", archive.RestorePoint{Revision: good}))
+	plan := must(undo.NewPlan(ctx, source, live, "/", "", archive.RestorePoint{Revision: good}))
 	defer plan.Close()
 	if plan.Apply(ctx, new(strings.Builder)) == nil {
 		t.Fatal("it did not say that the key had changed")
@@ -146,7 +146,7 @@ func TestTheWayBackIsPrintedBeforeTheFirstWriteIsSent(t *testing.T) {
 	must(c.Put(ctx, "/a", "new"))
 	var said strings.Builder
 	var saidBefore string
-	plan := must(undo.NewPlan(ctx, source, overtaken(t, address, "/a", func() { saidBefore = said.String() }), "/", archive.RestorePoint{Revision: good}))
+	plan := must(undo.NewPlan(ctx, source, overtaken(t, address, "/a", func() { saidBefore = said.String() }), "/", "", archive.RestorePoint{Revision: good}))
 	defer plan.Close()
 	last := must(c.Put(ctx, "/while shown", "")).Header.Revision
 	must(0, plan.Apply(ctx, &said))
@@ -164,7 +164,7 @@ func TestAFullStoreIsEmptiedThoughTheFirstKeysFindNoRoom(t *testing.T) {
 	must(c.Put(ctx, "/junk/2", large))
 	var said strings.Builder
 	for run := range 2 {
-		plan := must(undo.NewPlan(ctx, source, c.Client, "/", archive.RestorePoint{Revision: good}))
+		plan := must(undo.NewPlan(ctx, source, c.Client, "/", "", archive.RestorePoint{Revision: good}))
 		defer plan.Close()
 		if err := plan.Apply(ctx, &said); (err == nil) != (run == 1) {
 			t.Errorf("run %d ended with %v: %s", run, err, &said)
