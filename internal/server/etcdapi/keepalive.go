@@ -58,9 +58,10 @@ type keepAlives struct {
 	unanswered chan struct{} // a token for each request
 
 	// These belong to whoever has the round.
-	holder  leaseHolder
-	round   renewalRound
-	endTurn func() // gives back the client's turn at renewing
+	holder     leaseHolder
+	round      renewalRound
+	endTurn    func() // gives back the client's turn at renewing
+	answeredAt time.Time
 
 	mu         sync.Mutex // guards the rest
 	ids        []int64    // wait for the next round
@@ -112,7 +113,7 @@ func (k *keepAlives) renewWaiting(ctx context.Context) (over bool, _ error) {
 }
 
 func (k *keepAlives) endRound() {
-	k.round = renewalRound{}
+	k.round, k.answeredAt = renewalRound{}, time.Now()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.inRound = false; len(k.ids) > 0 || k.end != nil {
@@ -149,7 +150,8 @@ func (k *keepAlives) Taken() {
 	k.mu.Lock()
 	begins := !k.inRound && len(k.ids) > 0
 	if begins {
-		k.round, k.ids, k.inRound = renewalRound{ids: k.ids}, nil, true
+		routine := !k.answeredAt.IsZero() && time.Since(k.answeredAt) >= routineAfter
+		k.round, k.ids, k.inRound = renewalRound{ids: k.ids, routine: routine}, nil, true
 	}
 	k.mu.Unlock()
 	if !begins {

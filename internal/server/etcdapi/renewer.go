@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
@@ -21,16 +22,23 @@ const (
 	wakersMax = 4
 	// answeredTogetherMax streams take one goroutine about a millisecond, if each has a connection of its own.
 	answeredTogetherMax = 128
+	// A batch of routine renewals leaves no sooner than routineGap after the last. A trip for each would
+	// cost the nodes as much as a write does, and nobody waits for them. See journal/1151-renewals-wait-for-company.md.
+	routineGap = 10 * time.Millisecond
+	// A stream's renewal is routine if it comes this long after an answer. Clients renew the shortest lease each half second at most.
+	routineAfter = 400 * time.Millisecond
 )
 
 // A renewer gathers the keep-alives of all a node's streams, so that the node has one
 // batch in flight however many leases and users there are, or a few while the leader is slow.
 type renewer struct {
 	inFlight chan struct{} // a token for each batch
+	pressed  chan struct{} // the next batch has become pressing
 
 	mu      sync.Mutex      // guards the rest
 	waiting []*renewalBatch // more than one only if they are full
 	busy    bool
+	leftAt  time.Time // when the last batch did
 }
 
 // A renewalBatch is one trip to the leader.
@@ -38,6 +46,7 @@ type renewalBatch struct {
 	renewals []store.Renewal
 	leases   int // in all of them
 	margin   time.Duration
+	pressing bool          // not all of them are routine
 	streams  []*keepAlives // whose goroutines do not wait for it
 
 	done   chan struct{} // gets tokens once the rest is set. Whoever takes one puts it back
@@ -48,7 +57,8 @@ type renewalBatch struct {
 
 // A renewalRound is one caller's leases on one such trip.
 type renewalRound struct {
-	ids []int64
+	ids     []int64
+	routine bool
 
 	batch    *renewalBatch // is nil until it has joined one
 	first    int           // where ids begin in that
@@ -110,6 +120,10 @@ func (s *Server) joinBatch(round *renewalRound, caller auth.Caller, margin time.
 	if stream != nil {
 		b.streams = append(b.streams, stream)
 	}
+	if !round.routine && !b.pressing {
+		b.pressing = true
+		wait.Wake(q.pressed)
+	}
 	if !q.busy {
 		q.busy = true
 		s.tasks.Go(s.submitBatches)
@@ -143,12 +157,30 @@ func (s *Server) submitBatches() {
 	}
 }
 
-func (q *renewer) next() (b *renewalBatch) {
+// next returns the next batch once that is due, or nil if there is none.
+func (q *renewer) next() *renewalBatch {
+	for {
+		b, early := q.take()
+		if early <= 0 {
+			return b
+		}
+		select {
+		case <-time.After(early):
+		case <-q.pressed:
+		}
+	}
+}
+
+func (q *renewer) take() (b *renewalBatch, early time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.busy = len(q.waiting) > 0
-	if q.busy {
-		b, q.waiting = q.waiting[0], q.waiting[1:]
+	if q.busy = len(q.waiting) > 0; !q.busy {
+		return nil, 0
 	}
-	return b
+	b, now := q.waiting[0], time.Now()
+	if early = routineGap - now.Sub(q.leftAt); early > 0 && !b.pressing && len(q.waiting) == 1 {
+		return nil, early
+	}
+	q.waiting, q.leftAt = q.waiting[1:], now
+	return b, 0
 }

@@ -174,6 +174,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.gate = s.newGate()
 	s.stalled.Store(new(make(chan struct{})))
 	s.renewer.inFlight = make(chan struct{}, batchesMax)
+	s.renewer.pressed = make(chan struct{}, 1)
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
 	pb.RegisterKVServer(s, kvService{Server: s})
 	pb.RegisterWatchServer(s, watchService{Server: s})
