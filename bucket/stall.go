@@ -28,3 +28,12 @@ func AsSurvey(ctx context.Context) context.Context { return context.WithValue(ct
 
 // IsSurvey reports whether ctx is from AsSurvey.
 func IsSurvey(ctx context.Context) bool { return ctx.Value(surveyKey{}) != nil }
+
+type pollKey struct{}
+
+// AsPoll returns a context for a get that is made again and again, of an object that is usually
+// missing. The store's first word for that is taken, since a listing to confirm it costs as much as twelve gets.
+func AsPoll(ctx context.Context) context.Context { return context.WithValue(ctx, pollKey{}, true) }
+
+// IsPoll reports whether ctx is from AsPoll.
+func IsPoll(ctx context.Context) bool { return ctx.Value(pollKey{}) != nil }

@@ -50,3 +50,21 @@ func TestOne404InTheStoresOwnFormIsNoProof(t *testing.T) {
 		})
 	}
 }
+
+func TestAPollForAMissingObjectIsOneRequest(t *testing.T) {
+	var requests atomic.Int32
+	onEachCloud(t, func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		w.Header().Set("X-Ms-Error-Code", "BlobNotFound")
+		if w.WriteHeader(http.StatusNotFound); strings.Contains(r.URL.Path, "/storage/v1/") {
+			io.WriteString(w, `{"error":{"code":404,"message":"Not Found"}}`)
+		} else {
+			io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+		}
+	}, func(t *testing.T, b bucket.Bucket) {
+		requests.Store(0)
+		if _, _, err := b.Get(bucket.AsPoll(t.Context()), "x"); !errors.Is(err, bucket.ErrNotFound) || requests.Load() != 1 {
+			t.Errorf("got %v after %d requests", err, requests.Load())
+		}
+	})
+}

@@ -130,7 +130,11 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 			brokenAt = 0
 			return
 		}
-		switch id, err := identity.Read(ctx, p.archive, before.Head.Cluster); {
+		look := ctx
+		if brokenAt == 0 { // whatever this finds missing gets a second look
+			look = bucket.AsPoll(ctx)
+		}
+		switch id, err := identity.Read(look, p.archive, before.Head.Cluster); {
 		case errors.Is(err, identity.ErrMoved) && id == p.identity: // by an earlier release, which left the head open
 			if _, err := p.archive.CheckedHead(ctx, before.Head.Mark()); err == nil {
 				p.end(errMoved)

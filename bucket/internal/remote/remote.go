@@ -132,7 +132,9 @@ func (s *store) get(ctx context.Context, name string, offset, length int64) (_ D
 			})
 			return err
 		})
-		if saysMissing(err) {
+		if errors.Is(err, bucket.ErrNotFound) && bucket.IsPoll(ctx) {
+			break
+		} else if saysMissing(err) {
 			err = s.confirmAbsence(ctx, name, bucket.ErrNotFound)
 		}
 		if err != errListed {

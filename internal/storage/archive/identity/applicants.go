@@ -40,7 +40,7 @@ func apply(ctx context.Context, a *archive.Archive, cluster uint64) error {
 
 // AdmitApplicants notes the endpoints that have applied. The caller is a running node, which has the identity id.
 func AdmitApplicants(ctx context.Context, a *archive.Archive, cluster, id uint64) error {
-	waiting, _, err := readApplicants(ctx, a, cluster)
+	waiting, _, err := readApplicants(bucket.AsPoll(ctx), a, cluster)
 	if err != nil || len(waiting) == 0 {
 		return err
 	}
