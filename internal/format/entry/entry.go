@@ -122,7 +122,18 @@ type Record struct {
 	*Entry
 	// Previous[i] is the version that Changes[i] replaced, or nil. Its value may not be loaded.
 	Previous []*KeyValue
+
+	size int64 // or 0: see Weighed
 }
+
+// Weighed returns r with its Size worked out, for a record so large that a step has no time to do that.
+func (r Record) Weighed() Record {
+	r.size = r.Size()
+	return r
+}
+
+// IsWeighed reports whether r is from Weighed.
+func (r Record) IsWeighed() bool { return r.size != 0 }
 
 // What the structures around the bytes cost in memory. Counting them makes a limit
 // in bytes hold for tiny entries and tiny keys too.
@@ -141,43 +152,47 @@ const storedPreviousBytesMax = 2 << 20
 // stored beside it in the bucket. There they compress to little, and let r serve a prev_kv
 // watch by itself. But one deletion can replace a hundred times as much.
 func (r Record) StoresPrevious() bool {
-	_, large := r.replacedBytes()
+	_, _, large := r.replacedBytes()
 	return large <= storedPreviousBytesMax
 }
 
 // ReplacedBytes returns the size of the previous values that may be stored with r.
 func (r Record) ReplacedBytes() int64 {
-	small, large := r.replacedBytes()
+	_, small, large := r.replacedBytes()
+	return storable(small, large)
+}
+
+func storable(small, large int64) int64 {
 	if large > storedPreviousBytesMax {
 		return small
 	}
 	return small + large
 }
 
-func (r Record) replacedBytes() (small, large int64) {
+// replacedBytes makes one pass, since each version is a wait for memory.
+func (r Record) replacedBytes() (keys, small, large int64) {
 	for _, previous := range r.Previous {
-		switch {
-		case previous == nil:
-		case previous.Value.Large():
+		if previous == nil {
+			continue
+		}
+		if keys += int64(versionOverheadBytes + len(previous.Key)); previous.Value.Large() {
 			large += int64(previous.Value.Len())
-		default:
+		} else {
 			small += int64(previous.Value.Len())
 		}
 	}
-	return small, large
+	return keys, small, large
 }
 
 // Size estimates the memory that r takes on its way to the bucket: the entry, and what
 // is stored of the versions that it replaced. Every limit on records in memory counts
 // this size. It takes time in proportion to the number of changes.
 func (r Record) Size() int64 {
-	size := OverheadBytes + r.PlainBytes() + len(r.Changes)*versionOverheadBytes
-	for _, previous := range r.Previous {
-		if previous != nil {
-			size += versionOverheadBytes + len(previous.Key)
-		}
+	if r.IsWeighed() {
+		return r.size
 	}
-	return int64(size) + r.ReplacedBytes()
+	keys, small, large := r.replacedBytes()
+	return int64(OverheadBytes+r.PlainBytes()+len(r.Changes)*versionOverheadBytes) + keys + storable(small, large)
 }
 
 // MemoryBytes estimates what r itself keeps alive: its values as they are stored, and no large one that it replaced.

@@ -48,7 +48,7 @@ func (r *Replica) proposeLarge(build func(*store.State, entry.Stamp) *entry.Body
 	var next staged
 	r.compute(func(base *store.State) {
 		if body := build(base, stamp); body != nil {
-			next.state, next.record = base.Apply(r.Salt.Next(base.Position(), epoch, stamp, *body))
+			next = stageLarge(base, r.Salt.Next(base.Position(), epoch, stamp, *body))
 		}
 	}, func(current bool) {
 		// The backlog had room when this began, and has not grown since.
@@ -85,6 +85,11 @@ func (r *Replica) decideLarge(a arrival, loaded []*entry.KeyValue) {
 	})
 }
 
+func stageLarge(base *store.State, e *entry.Entry) staged {
+	state, record := base.Apply(e)
+	return staged{state, record.Weighed()}
+}
+
 func (s staged) isOf(e *entry.Entry) bool { return s.state != nil && s.state.Position() == e.Position }
 
 func (a *app) Prepare(e *entry.Entry) (ready bool) {
@@ -94,7 +99,7 @@ func (a *app) Prepare(e *entry.Entry) (ready bool) {
 	}
 	if !r.computing {
 		var next staged
-		r.compute(func(base *store.State) { next.state, next.record = base.Apply(e) }, func(current bool) {
+		r.compute(func(base *store.State) { next = stageLarge(base, e) }, func(current bool) {
 			if current {
 				r.prepared = next
 			}

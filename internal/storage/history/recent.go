@@ -75,7 +75,7 @@ func recordBytes(record entry.Record) int64 { return record.Size() + pageShareBy
 func pageShareBytes(record entry.Record) (bytes int64) {
 	var paths int64
 	for i, previous := range record.Previous {
-		if previous == nil || previous.Lease != 0 || record.Changes[i].Lease != 0 || record.Changes[i].Deleted() {
+		if previous == nil || record.Changes[i].Deleted() || record.Changes[i].Lease != 0 || previous.Lease != 0 {
 			paths = pathShareBytes
 		} else {
 			bytes += slotShareBytes
@@ -89,6 +89,9 @@ func pageShareBytes(record entry.Record) (bytes int64) {
 func displacedBytes(record entry.Record) int64 {
 	const versionBytes = 128
 	bytes := int64(pathShareBytes)
+	if record.IsWeighed() { // its size is more, but a visit to each version would hold up every write
+		return bytes + record.Size()
+	}
 	for _, previous := range record.Previous {
 		if previous == nil {
 			continue
