@@ -429,6 +429,7 @@ Each is true of the commits that it names.
 - [1074](1074-figures-of-earlier-builds.md) Figures of earlier builds
 - [1170](1170-ci-within-its-cores.md) CI within its cores
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
+- [1151](1151-renewals-wait-for-company.md) Renewals wait for company
 - [1120](1120-the-whole-target-on-nine-machines.md) The whole target on nine machines
 
 ## Bugs

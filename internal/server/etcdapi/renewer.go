@@ -108,7 +108,13 @@ func (s *Server) askToRenew(ctx context.Context, round *renewalRound, margin tim
 func (s *Server) joinBatch(round *renewalRound, caller auth.Caller, margin time.Duration, stream *keepAlives) {
 	r := store.Renewal{Caller: caller, Leases: round.ids}
 	round.revision, round.named = s.history.Current().Revision(), caller.Name != ""
-	q := &s.renewer
+	if s.renewer.add(round, r, margin, stream) {
+		s.tasks.Go(s.submitBatches)
+	}
+}
+
+// add reports whether its caller must have the batches submitted.
+func (q *renewer) add(round *renewalRound, r store.Renewal, margin time.Duration, stream *keepAlives) (first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if n := len(q.waiting); n == 0 || q.waiting[n-1].leases+len(r.Leases) > batchLeasesMax {
@@ -124,10 +130,8 @@ func (s *Server) joinBatch(round *renewalRound, caller auth.Caller, margin time.
 		b.pressing = true
 		wait.Wake(q.pressed)
 	}
-	if !q.busy {
-		q.busy = true
-		s.tasks.Go(s.submitBatches)
-	}
+	first, q.busy = !q.busy, true
+	return first
 }
 
 // submitBatches begins each batch when the last has ended, or has proved slow.
