@@ -12,10 +12,10 @@ These ran on 0ede9eab: 32,000 of `TestSeeds`, and the other twelve searches in t
 | `TestLayeredSeeds`, 1200000688 | A snapshot's part was put twice, with different bytes. | Mended: parts are put only if absent. |
 | `TestOutageSeeds`, 1200000302, 1200000736 and 1200000793 | A node did not catch up, with a window of 2 KiB. | Mended in 059fbe4f. |
 | `TestSeeds`, 1200015810 | No write was confirmed for 5 s, with a backlog that holds one. | Open, with a marked test. |
-| `TestSuccessionSeeds`, 1200000265 | The checker of reads panicked. | Open. |
+| `TestSuccessionSeeds`, 1200000265 | The checker of reads panicked. | Mended later: the checker was wrong. |
 
 In the last, a head that named an entry which nobody had confirmed was put back. The simulation then forgets that entry, but still counts it as one that a read-only node may show, and so takes a read for stale.
-That is from reading the trace. The checker is unchanged.
+The checker excused a read that began after the head was put back, but not one that was answered after it. It now goes by the answer.
 
 ## The tests that changed
 

@@ -92,16 +92,16 @@ func (w *world) patience() time.Duration { return w.between(50*ms, 8*second) }
 // read checks that what the process then shows is no older than anything that
 // was shown before. With one history, that makes every read linearizable.
 func (p *process) read(timeout time.Duration, then func()) {
-	w, seen := p.w, p.w.shown
-	if !w.headLost {
-		seen = max(seen, w.mirrored)
-	}
+	w, seen, mirrored := p.w, p.w.shown, p.w.mirrored
 	p.submit(replica.NewRead(), timeout, func(_ store.Result, err error) {
 		if err != nil {
 			return
 		}
+		if !w.headLost { // which takes with it what only a read-only node has shown, also while the read waits
+			seen = max(seen, mirrored)
+		}
 		if p.shown == nil || p.shown.Position().Index < seen {
-			w.fail("stale read: %v answers from before %v, which was shown before the read began", p.self, w.states[seen].Position())
+			w.fail("stale read: %v answers from before entry %d, which was shown before the read began", p.self, seen)
 		}
 		then()
 	})

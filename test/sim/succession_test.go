@@ -31,3 +31,9 @@ func runSuccessionSeed(seed uint64, trace io.Writer) (*world, error) {
 	})
 	return w, w.play(script)
 }
+
+func TestAReadThatWaitsWhileTheHeadIsPutBackNeedNotShowWhatOnlyThatHeadHad(t *testing.T) {
+	if _, err := runSuccessionSeed(1200000265, nil); err != nil {
+		t.Fatal(err)
+	}
+}
