@@ -17,16 +17,16 @@ func (c *Config) laggardSilence() time.Duration { return 4 * c.BucketTimeout }
 func (l *leader) noteLaggards() {
 	l.keepAfter = 0
 	for _, p := range l.peers {
-		lags := p.able() && p.streaming && l.waited(p.received) >= l.inletLag() && l.now < p.heardAt+l.laggardSilence()
-		if lags && l.canKeepAfter(p.received) && (l.keepAfter == 0 || p.received < l.keepAfter) {
+		follows := p.able() && p.streaming && l.now < p.heardAt+l.laggardSilence()
+		if follows && l.canKeepAfter(p.received) && (l.keepAfter == 0 || p.received < l.keepAfter) {
 			l.keepAfter = p.received
 		}
 	}
 }
 
-// keepAfterFor returns what p is asked to keep.
+// keepAfterFor returns what p is asked to keep, which as a rule is nothing.
 func (l *leader) keepAfterFor(p *peer) entry.Index {
-	if p.inlet || p.standing == Voting {
+	if (p.inlet || p.standing == Voting) && l.waited(l.keepAfter) >= l.inletLag() {
 		return l.keepAfter
 	}
 	return 0
