@@ -91,6 +91,11 @@ func IsRefused(err error) bool {
 	return strings.HasPrefix(status.Convert(err).Message(), refusedPrefix)
 }
 
+// IsOverRate reports whether err is the refusal of a write by a rate that an operator has set.
+func IsOverRate(err error) bool {
+	return err != nil && IsRefused(err) && strings.HasSuffix(err.Error(), ": etcdserver: too many requests")
+}
+
 // Applied returns the error for a request that was applied, but whose response
 // cannot be given. Its code is Unavailable if the reason's is, so that clients send another copy.
 // Otherwise it is AlreadyExists, on which they do not, though some such reasons pass.

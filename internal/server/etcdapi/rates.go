@@ -21,8 +21,14 @@ import (
 
 // This file tells package throttle what each call takes of the rates that an operator has set.
 
-// rateWaitMax is how long a call waits for a rate before it is refused. A stream waits for as long as it takes.
-const rateWaitMax = 5 * time.Second
+// RatePatience returns how long a call waits for a rate before it is refused. That leaves it half of its time to be served in, or to learn why not.
+func RatePatience(ctx context.Context) time.Duration {
+	const most = 5 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(most, time.Until(deadline)/2)
+	}
+	return most
+}
 
 // chargesUsual is room for a user's rates and two prefixes'.
 const chargesUsual = 6
@@ -37,16 +43,11 @@ func (s *Server) limits() *limit.Table {
 // LimitStats sums up the limits on prefixes and users.
 func (s *Server) LimitStats() [limit.Measures]throttle.Stats { return s.throttle.Stats(s.limits()) }
 
-// awaitRates leaves a call half of its time to be served in, or to learn why not.
-func awaitRates(ctx context.Context, d throttle.Demand) (throttle.Turn, error) {
-	began, patience := time.Now(), rateWaitMax
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, deadline.Sub(began)/2)
-	}
-	defer grpcserver.CountSince(ctx, grpcserver.Queue, began)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func awaitRates(ctx context.Context, d throttle.Demand, how throttle.Manner) (paid func(), _ error) {
+	defer grpcserver.CountSince(ctx, grpcserver.Queue, time.Now())
+	ctx, cancel := context.WithTimeout(ctx, RatePatience(ctx))
 	defer cancel()
-	return d.Await(ctx, true)
+	return d.Await(ctx, how)
 }
 
 // demandOfWrite counts puts and grants. So whatever only deletes has no demand, unless it lists keys too.
@@ -96,11 +97,15 @@ func (s *Server) payForWrite(ctx context.Context, w *write) error {
 		if grpcserver.InHurry(ctx) {
 			return grpcserver.ErrWouldWait
 		}
-		turn, err := awaitRates(ctx, d)
+		how := throttle.AsCall
+		if grpcserver.CallOf(ctx).IsWrite && s.CallerOf(ctx).Via != "" {
+			how = throttle.NotAtAll // it would keep the proxy's other clients from their turns, so the proxy does the waiting
+		}
+		paid, err := awaitRates(ctx, d, how)
 		if err != nil {
 			return requestid.Refused(codes.ResourceExhausted, err)
 		}
-		defer turn.End()
+		defer paid()
 	}
 	d.Pay()
 	return nil
@@ -117,21 +122,26 @@ func (s *Server) errorOfVerdict(v store.Result) error {
 }
 
 // awaitRead waits for the rates of a read, which is paid for once its size is known. A stranger takes no place in their lines.
-func (s *Server) awaitRead(ctx context.Context, d throttle.Demand, may rule) (turn throttle.Turn, err error) {
+func (s *Server) awaitRead(ctx context.Context, d throttle.Demand, isList bool, may rule) (paid func(), err error) {
+	how := throttle.AsCall
 	switch {
-	case d.MayGo():
-		return turn, nil
+	case len(d) == 0, !isList && d.MayGo():
+		return func() {}, nil
 	case grpcserver.InHurry(ctx):
-		return turn, grpcserver.ErrWouldWait
+		return nil, grpcserver.ErrWouldWait
+	case isList:
+		how = throttle.AsList
 	}
 	if _, _, err := s.authorize(ctx, may); err != nil {
-		return turn, err
+		return nil, err
 	}
-	if turn, err = awaitRates(ctx, d); err != nil {
-		return turn, status.Errorf(codes.ResourceExhausted, "cairn: %v", err)
+	if paid, err = awaitRates(ctx, d, how); err != nil {
+		return nil, status.Errorf(codes.ResourceExhausted, "cairn: %v", err)
 	}
-	return turn, nil
+	return paid, nil
 }
+
+func isList(r *pb.RangeRequest) bool { return len(r.RangeEnd) > 0 && r.Limit != 1 && !r.CountOnly }
 
 // readAtRate is readRange for a client's own request.
 func (s *Server) readAtRate(ctx context.Context, r *pb.RangeRequest, synced bool) (*pb.RangeResponse, error) {
@@ -141,11 +151,11 @@ func (s *Server) readAtRate(ctx context.Context, r *pb.RangeRequest, synced bool
 	}
 	user := frontend.AccountOf(ctx).User()
 	d := rates.Read(make(throttle.Demand, 0, chargesUsual), user, r.Key, r.RangeEnd, 0)
-	turn, err := s.awaitRead(ctx, d, mayRead(r.Key, r.RangeEnd))
+	paid, err := s.awaitRead(ctx, d, isList(r), mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return nil, err
 	}
-	defer turn.End()
+	defer paid()
 	response, err := s.readRange(ctx, r, synced, s.loadToSend)
 	if err == nil && len(d) > 0 {
 		rates.Read(d, user, r.Key, r.RangeEnd, proto.Size(response)).Pay()
@@ -157,29 +167,32 @@ func (s *Server) readAtRate(ctx context.Context, r *pb.RangeRequest, synced bool
 func (s *Server) queryAtRate(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if rates := s.throttle.Rates(); rates.OnReads {
 		command := store.Command{Kind: store.KindTxn, Txn: r}
-		turn, err := s.awaitRead(ctx, demandOfQuery(rates, nil, frontend.AccountOf(ctx).User(), r),
-			func(state *store.State, c auth.Caller) auth.Refusal { return state.Authorize(c, &command) })
+		var d throttle.Demand
+		lists := false
+		eachRange(r, func(r *pb.RangeRequest) {
+			d, lists = rates.Read(d, frontend.AccountOf(ctx).User(), r.Key, r.RangeEnd, 0), lists || isList(r)
+		})
+		paid, err := s.awaitRead(ctx, d, lists, func(state *store.State, c auth.Caller) auth.Refusal { return state.Authorize(c, &command) })
 		if err != nil {
 			return nil, err
 		}
-		defer turn.End()
+		defer paid()
 	}
 	response, err := s.query(ctx, r, serializable(r))
 	s.payForResponse(ctx, r, response)
 	return response, err
 }
 
-func demandOfQuery(rates *throttle.Rates, d throttle.Demand, user string, r *pb.TxnRequest) throttle.Demand {
+func eachRange(r *pb.TxnRequest, visit func(*pb.RangeRequest)) {
 	for _, ops := range branches(r) {
 		for _, op := range ops {
 			if r := op.GetRequestRange(); r != nil {
-				d = rates.Read(d, user, r.Key, r.RangeEnd, 0)
+				visit(r)
 			} else if nested := op.GetRequestTxn(); nested != nil {
-				d = demandOfQuery(rates, d, user, nested)
+				eachRange(nested, visit)
 			}
 		}
 	}
-	return d
 }
 
 // payForResponse counts the keys and values in the response to a transaction, which may be nil.
@@ -215,12 +228,12 @@ func (s *Server) payForResponse(ctx context.Context, r *pb.TxnRequest, response 
 
 // payInStream waits until a stream's next message may go, and pays for it.
 func payInStream(ctx context.Context, d throttle.Demand) error {
-	turn, err := d.Await(ctx, false)
+	paid, err := d.Await(ctx, throttle.AsStream)
 	if err != nil {
 		return context.Cause(ctx)
 	}
 	d.Pay()
-	turn.End()
+	paid()
 	return nil
 }
 

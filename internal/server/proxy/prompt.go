@@ -71,7 +71,7 @@ func resume(tags []any) {
 }
 
 // Finish implements grpcserver.Pending.
-func (c *promptCall) Finish(ctx context.Context) (_ any, err error) {
+func (c *promptCall) Finish(ctx context.Context) (any, error) {
 	m := c.method
 	if grpcserver.InHurry(ctx) {
 		response, ok := c.ahead.Response(frontend.ResponseBytesFree)
@@ -88,13 +88,14 @@ func (c *promptCall) Finish(ctx context.Context) (_ any, err error) {
 		return grpcserver.Encoded(response), nil
 	}
 	defer c.ahead.Close()
-	defer func() { c.leave(wasDecided(ctx, err)) }()
 	intercept := m.frontend.Intercepted(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := handler(c.ahead.Continue(ctx), request)
 		m.monitor.observeCall(m.path, c.began, err)
 		return response, err
 	})
-	return m.respond(ctx, c.request, intercept)
+	response, err := m.respond(ctx, c.request, intercept)
+	c.leave(wasDecided(ctx, err))
+	return m.outwaitRate(ctx, c.request, response, err)
 }
 
 func (c *promptCall) leave(answered bool) {

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,6 +15,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/workarounds"
@@ -57,6 +60,28 @@ func (p *Proxy) screen(call *grpcserver.Call, head []byte, size int) error {
 
 // respondInTurn is respond for a put.
 func (m method) respondInTurn(ctx context.Context, request proto.Message, intercept grpc.UnaryServerInterceptor) (any, error) {
+	response, err := m.takeTurn(ctx, request, intercept)
+	return m.outwaitRate(ctx, request, response, err)
+}
+
+// outwaitRate follows a put's turn. A node refuses at once what is over an operator's rate, so that it does not wait in the room of other callers' puts.
+func (m method) outwaitRate(ctx context.Context, request proto.Message, response any, err error) (any, error) {
+	call := grpcserver.CallOf(ctx)
+	if !requestid.IsOverRate(err) || !call.IsWrite || !etcdapi.IsNew(call) {
+		return response, err
+	}
+	const pauseMin, pauseMax = 100 * time.Millisecond, time.Second
+	until := time.Now().Add(etcdapi.RatePatience(ctx))
+	for pause := pauseMin; requestid.IsOverRate(err) && time.Now().Before(until); pause = min(2*pause, pauseMax) {
+		if wait.Sleep(ctx, min(pause/2+rand.N(pause/2), time.Until(until))) != nil {
+			break
+		}
+		response, err = m.takeTurn(ctx, request, m.frontend.Intercepted(m.interceptUnary))
+	}
+	return response, err
+}
+
+func (m method) takeTurn(ctx context.Context, request proto.Message, intercept grpc.UnaryServerInterceptor) (any, error) {
 	call, began := grpcserver.CallOf(ctx), time.Now()
 	ticket := &quota.Ticket{Claim: m.claimOf(call, proto.Size(request)), Insists: !etcdapi.IsNew(call)}
 	if !m.gate.Await(ctx, ticket) {
@@ -74,5 +99,5 @@ func (m method) respondInTurn(ctx context.Context, request proto.Message, interc
 
 // wasDecided reports whether the cluster has done the work of a write, whatever its verdict.
 func wasDecided(ctx context.Context, err error) bool {
-	return err == nil || ctx.Err() == nil && status.Code(err) != codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+	return err == nil || ctx.Err() == nil && status.Code(err) != codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) && !requestid.IsOverRate(err)
 }

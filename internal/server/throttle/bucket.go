@@ -33,7 +33,8 @@ type bucket struct {
 	paidAt       float64
 	waiting      int
 	waitingBytes int64
-	untold       int64 // what this node has spent since it last told the others
+	hasNews      bool  // since this node last told the others, it has spent, or a call has met a debt
+	untold       int64 // what it has spent
 	recent       [recentSeconds + 1]struct{ second, spent int64 }
 }
 
@@ -58,7 +59,17 @@ func (b *bucket) debt(now float64) float64 {
 	if b.paidAt > now && b.bound.Until != 0 && time.Now().UnixMilli() >= b.bound.Until {
 		b.bound, b.paidAt = limit.Bound{Amount: b.bound.Then}, -burstSeconds
 	}
+	if b.paidAt > now {
+		b.noteNews()
+	}
 	return b.paidAt - now
+}
+
+func (b *bucket) noteNews() {
+	if !b.hasNews {
+		b.hasNews = true
+		wait.Wake(b.throttle.spent)
+	}
 }
 
 // isOpen reports whether a call may go without a turn. It passes those that wait only if the line leaves much unspent.
@@ -84,9 +95,7 @@ func (b *bucket) spend(amount int64, now, ago float64) {
 func (b *bucket) pay(amount int64, now float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.untold == 0 {
-		wait.Wake(b.throttle.spent)
-	}
+	b.noteNews()
 	b.untold += amount
 	b.spend(amount, now, 0)
 }

@@ -24,7 +24,7 @@ type Peers interface {
 	TellSpending(ctx context.Context, name string, news []byte)
 }
 
-// Run tells the peers what this node spends, until ctx ends. It sends nothing while it spends nothing.
+// Run tells the peers what this node spends, until ctx ends. It sends nothing while no call falls under a rate.
 func (t *Throttle) Run(ctx context.Context, peers Peers) {
 	var telling sync.WaitGroup
 	defer telling.Wait()
@@ -52,12 +52,12 @@ func (t *Throttle) news() (news []byte) {
 	now := t.now()
 	for k, b := range t.Rates().byKey {
 		b.mu.Lock()
-		if b.untold > 0 {
+		if b.hasNews {
 			news = append(k.Append(news), byte(k.measure))
 			for _, v := range [...]int64{b.bound.Amount, b.untold, int64(min(max(b.paidAt-now, 0)*1000, limit.MillisMax))} {
 				news = binary.AppendUvarint(news, uint64(v))
 			}
-			b.untold = 0
+			b.hasNews, b.untold = false, 0
 		}
 		b.mu.Unlock()
 	}

@@ -108,7 +108,7 @@ func (r Report) IsCounting() bool {
 func (r Report) WriteTable(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if len(r.Limits) == 0 {
-		fmt.Fprintln(out, "There are no such limits.")
+		fmt.Fprintln(out, "There are no limits to show.")
 	} else {
 		fmt.Fprintln(out, "MEASURE\tLIMIT\tUSED\tSHARE\tENDS\tON")
 	}

@@ -172,17 +172,6 @@ func (d Demand) Pay() {
 	}
 }
 
-// A Turn keeps those that wait for a rate behind a call, until that has paid.
-type Turn struct{ charge }
-
-// End must be called once.
-func (t Turn) End() {
-	if t.bucket != nil {
-		<-t.turn
-		t.leave(t.bytes())
-	}
-}
-
 func (c charge) bytes() int64 {
 	if c.measure == limit.WrittenBytes {
 		return c.amount
@@ -190,21 +179,53 @@ func (c charge) bytes() int64 {
 	return 0
 }
 
-// Await returns once the call may go. It fails with Exceeded if ctx ends first or, where mayRefuse says so, if too many wait.
-func (d Demand) Await(ctx context.Context, mayRefuse bool) (turn Turn, _ error) {
-	for _, c := range d {
-		if c.isOpen(c.throttle.now()) {
+// A Manner is how a call waits.
+type Manner int
+
+// The manners.
+const (
+	// AsCall is refused if too many wait.
+	AsCall Manner = iota
+	// AsList is AsCall for a read that may cost far more than is left. It always takes a turn, or any number could begin before the first had paid.
+	AsList
+	// AsStream is never refused.
+	AsStream
+	// NotAtAll is refused in place of waiting.
+	NotAtAll
+)
+
+// turnMax is how long a call that is slow by itself may keep others behind it.
+const turnMax = time.Second
+
+// Await returns once the call may go, and fails with Exceeded if ctx ends first. Those behind it wait until it has called paid.
+func (d Demand) Await(ctx context.Context, how Manner) (paid func(), _ error) {
+	paid = func() {}
+	for i, c := range d {
+		open := c.isOpen(c.throttle.now())
+		if open && (how != AsList || i > 0) {
 			continue
 		}
-		turn.End() // or this rate would hold up callers that only share the last
-		if !c.join(c.bytes(), mayRefuse) {
-			return Turn{}, c.exceeded()
+		paid() // or this rate would hold up callers that only share the last
+		if how == NotAtAll || !c.join(c.bytes(), how != AsStream) {
+			return nil, c.exceeded()
 		}
-		if c.throttle.counts[c.measure].slowed.Add(1); c.await(ctx) != nil {
+		if !open {
+			c.throttle.counts[c.measure].slowed.Add(1)
+		}
+		if c.await(ctx) != nil {
 			c.leave(c.bytes())
-			return Turn{}, c.exceeded()
+			return nil, c.exceeded()
 		}
-		turn = Turn{c}
+		endTurn := func() {
+			<-c.turn
+			c.leave(c.bytes())
+		}
+		overdue := time.AfterFunc(turnMax, endTurn)
+		paid = func() {
+			if overdue.Stop() {
+				endTurn()
+			}
+		}
 	}
-	return turn, nil
+	return paid, nil
 }

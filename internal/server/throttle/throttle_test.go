@@ -73,10 +73,10 @@ func (c *cluster) limit(subject limit.Subject, m limit.Measure, bound limit.Boun
 
 func (c *cluster) write(ctx context.Context, node int, user, key string, bytes int) error {
 	d := c.nodes[node].Rates().Write(nil, user, []byte(key), bytes)
-	turn, err := d.Await(ctx, true)
+	paid, err := d.Await(ctx, AsCall)
 	if err == nil {
 		d.Pay()
-		turn.End()
+		paid()
 	}
 	return err
 }
@@ -199,6 +199,30 @@ func TestOnlySoManyWait(t *testing.T) {
 		}
 		if stats := c.nodes[0].Stats(c.table.Load())[limit.WrittenBytes]; ended.Load() != 39 || stats.Slowed != 11 || stats.Refused != 38 {
 			t.Errorf("%d have ended: %+v", ended.Load(), stats)
+		}
+	})
+}
+
+func TestListsBeginOneAtATimeButASlowOneHoldsUpNoneForLong(t *testing.T) {
+	inCluster(t, 1, func(c *cluster) {
+		c.limit(tenant, limit.ReadBytes, limit.Bound{Amount: 1000})
+		var begun atomic.Int64
+		list := func(took time.Duration, bytes int) {
+			d := c.nodes[0].Rates().Read(nil, "", []byte("a/"), []byte("a0"), bytes)
+			if paid, err := d.Await(c.ctx, AsList); err == nil {
+				begun.Add(1)
+				time.Sleep(took)
+				d.Pay()
+				paid()
+			}
+		}
+		c.tasks.Go(func() { list(time.Minute, 1) })
+		synctest.Wait()
+		for range 20 {
+			c.tasks.Go(func() { list(100*time.Millisecond, 10_000) })
+		}
+		if time.Sleep(5 * time.Second); begun.Load() != 2 {
+			t.Errorf("%d lists have begun", begun.Load())
 		}
 	})
 }

@@ -46,11 +46,6 @@ func refusal(err error) string {
 	return ""
 }
 
-// isOverRate reports whether a rate that an operator has set has refused a write.
-func isOverRate(err error) bool {
-	return requestid.IsRefused(err) && strings.HasSuffix(err.Error(), rpctypes.ErrTooManyRequests.Error())
-}
-
 // Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
 func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 	before, err := p.refresh(ctx)
@@ -72,7 +67,7 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 		}
 		response, err := p.write(ctx, batch)
 		switch why := refusal(err); {
-		case isOverRate(err): // it has waited at the node, unless many others do
+		case requestid.IsOverRate(err): // it has waited at the node, unless many others do
 			if err = wait.Sleep(ctx, time.Second); err == nil {
 				continue
 			}
