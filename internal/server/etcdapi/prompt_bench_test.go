@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -58,12 +59,13 @@ func BenchmarkSmallCalls(b *testing.B) {
 	swap.Compare = []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1 << 30}}}
 	swap.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}}
 	for _, c := range []struct {
-		name, path          string
-		request             proto.Message
-		fails, token, hasID bool
+		name, path                   string
+		request                      proto.Message
+		fails, token, hasID, limited bool
 	}{
 		{name: "swap", path: pb.KV_Txn_FullMethodName, request: swap},
 		{name: "swap with token and id", path: pb.KV_Txn_FullMethodName, request: swap, token: true, hasID: true},
+		{name: "swap under 100 limits", path: pb.KV_Txn_FullMethodName, request: swap, limited: true},
 		{name: "failed swap", path: pb.KV_Txn_FullMethodName, request: swap, fails: true},
 		{name: "put", path: pb.KV_Put_FullMethodName, request: put},
 		{name: "get", path: pb.KV_Range_FullMethodName, request: &pb.RangeRequest{Key: key}},
@@ -72,6 +74,10 @@ func BenchmarkSmallCalls(b *testing.B) {
 			node := &yesNode{Node: populated(b)}
 			revision := must(node.Node.Submit(b.Context(), store.Proposal{Command: store.Put(put)})).RevisionAfter()
 			node.verdict = store.Result{Revision: revision, Wrote: !c.fails, Succeeded: !c.fails}
+			for i := 0; c.limited && i < 100; i++ {
+				change := &limit.Change{Subject: limit.Subject{Name: fmt.Sprintf("alice/machines/01234%02d", i)}, Amounts: [limit.Measures]int64{1e9, 1e9, 0, 1e9, 1e12, 1e12}}
+				must(node.Node.Submit(b.Context(), store.Proposal{Command: store.Command{Kind: store.KindLimit, Limit: change}}))
+			}
 			_, address := node.Serve(b, node, etcdapi.Options{})
 			headers := []string{":method", "POST", ":scheme", "http", ":path", c.path, ":authority", address, "content-type", "application/grpc",
 				"user-agent", "grpc-go/1.85.0", "te", "trailers", "client-api-version", "3.7.4"}

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -56,19 +57,26 @@ func (s *Server) demandOfWrite(rates *throttle.Rates, d throttle.Demand, w *writ
 	case w.Caller == auth.Node, w.Repeat && s.history.Current().Remembers(w.ID):
 	case c.Kind == store.KindGrant:
 		return rates.Write(d, w.Caller.Name, nil, 0)
-	case c.Kind == store.KindTxn:
-		return s.demandOfTxn(rates, d, w.Caller.Name, c.Transaction())
+	case c.Kind == store.KindTxn: // by its larger branch, since only the leader knows which will run
+		txn := c.Transaction()
+		return s.demandOfOps(rates, d, w.Caller.Name, txn.Success).Or(s.demandOfOps(rates, nil, w.Caller.Name, txn.Failure))
 	}
 	return d
 }
 
-// demandOfTxn takes the larger branch, since only the leader knows which will run.
-func (s *Server) demandOfTxn(rates *throttle.Rates, d throttle.Demand, user string, r *pb.TxnRequest) throttle.Demand {
-	return s.demandOfOps(rates, d, user, r.Success).Or(s.demandOfOps(rates, nil, user, r.Failure))
+// flattened returns ops, and after them those of both branches of each nested transaction.
+func flattened(ops []*pb.RequestOp) []*pb.RequestOp {
+	ops = slices.Clip(ops)
+	for i := 0; i < len(ops); i++ {
+		if nested := ops[i].GetRequestTxn(); nested != nil {
+			ops = append(append(ops, nested.Success...), nested.Failure...)
+		}
+	}
+	return ops
 }
 
 func (s *Server) demandOfOps(rates *throttle.Rates, d throttle.Demand, user string, ops []*pb.RequestOp) throttle.Demand {
-	for _, op := range ops {
+	for _, op := range flattened(ops) {
 		if put := op.GetRequestPut(); put != nil && rates.OnWrites {
 			bytes := len(put.Key) + len(put.Value)
 			if put.IgnoreValue { // which logs the value again
@@ -79,8 +87,6 @@ func (s *Server) demandOfOps(rates *throttle.Rates, d throttle.Demand, user stri
 			d = rates.Write(d, user, put.Key, bytes)
 		} else if r := op.GetRequestRange(); len(r.GetRangeEnd()) > 0 {
 			d = rates.Read(d, user, r.Key, r.RangeEnd, 0)
-		} else if nested := op.GetRequestTxn(); nested != nil {
-			d = d.And(s.demandOfTxn(rates, nil, user, nested))
 		}
 	}
 	return d
@@ -169,9 +175,11 @@ func (s *Server) queryAtRate(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResp
 		command := store.Command{Kind: store.KindTxn, Txn: r}
 		var d throttle.Demand
 		lists := false
-		eachRange(r, func(r *pb.RangeRequest) {
-			d, lists = rates.Read(d, frontend.AccountOf(ctx).User(), r.Key, r.RangeEnd, 0), lists || isList(r)
-		})
+		for _, op := range flattened(slices.Concat(r.Success, r.Failure)) {
+			if r := op.GetRequestRange(); r != nil {
+				d, lists = rates.Read(d, frontend.AccountOf(ctx).User(), r.Key, r.RangeEnd, 0), lists || isList(r)
+			}
+		}
 		paid, err := s.awaitRead(ctx, d, lists, func(state *store.State, c auth.Caller) auth.Refusal { return state.Authorize(c, &command) })
 		if err != nil {
 			return nil, err
@@ -181,18 +189,6 @@ func (s *Server) queryAtRate(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResp
 	response, err := s.query(ctx, r, serializable(r))
 	s.payForResponse(ctx, r, response)
 	return response, err
-}
-
-func eachRange(r *pb.TxnRequest, visit func(*pb.RangeRequest)) {
-	for _, ops := range branches(r) {
-		for _, op := range ops {
-			if r := op.GetRequestRange(); r != nil {
-				visit(r)
-			} else if nested := op.GetRequestTxn(); nested != nil {
-				eachRange(nested, visit)
-			}
-		}
-	}
 }
 
 // payForResponse counts the keys and values in the response to a transaction, which may be nil.

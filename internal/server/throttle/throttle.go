@@ -103,14 +103,6 @@ func (d Demand) with(b *bucket, amount int64) Demand {
 	return append(d, charge{b, amount})
 }
 
-// And returns the sum of d and other. It may modify d.
-func (d Demand) And(other Demand) Demand {
-	for _, c := range other {
-		d = d.with(c.bucket, c.amount)
-	}
-	return d
-}
-
 // Or returns the larger of d and other for each rate. It may modify d.
 func (d Demand) Or(other Demand) Demand {
 	for _, c := range other {

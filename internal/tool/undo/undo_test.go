@@ -13,6 +13,8 @@ import (
 	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/embed"
+	"github.com/cairn-kv/cairn/internal/kv/limit"
+	"github.com/cairn-kv/cairn/internal/server/operator"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/undo"
 )
@@ -172,5 +174,22 @@ func TestAFullStoreIsEmptiedThoughTheFirstKeysFindNoRoom(t *testing.T) {
 	}
 	if kvs := must(c.Get(ctx, "/", clientv3.WithPrefix(), clientv3.WithKeysOnly())).Kvs; len(kvs) != 1 || string(kvs[0].Key) != "/a" {
 		t.Errorf("it left %v", kvs)
+	}
+}
+
+func TestALimitOnAPrefixLeavesAloneOnlyTheKeysThatItRefuses(t *testing.T) {
+	c, _, source := start(t)
+	ctx := t.Context()
+	must(c.Put(ctx, "/a/1", ""))
+	must(c.Put(ctx, "/a/2", ""))
+	good := must(c.Put(ctx, "/b", "")).Header.Revision
+	must(c.Delete(ctx, "/", clientv3.WithPrefix()))
+	oneKey := operator.LimitChange{LimitSubject: operator.LimitSubject{Name: []byte("/a/")}, Amounts: [limit.Measures]int64{limit.Keys: 1}}
+	must(operator.ChangeLimit.Call(ctx, c.ActiveConnection(), oneKey))
+	plan := must(undo.NewPlan(ctx, source, c.Client, "/", "", archive.RestorePoint{Revision: good}))
+	defer plan.Close()
+	var said strings.Builder
+	if err := plan.Apply(ctx, &said); err == nil || !strings.Contains(said.String(), "refused by a limit on its prefix, and left alone: \"/a/2\"\nPut back 2 keys") {
+		t.Errorf("it ended with %v: %s", err, &said)
 	}
 }
