@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/cairn-kv/cairn/internal/base/loop"
 )
 
 // waitingMax bounds the sockets that have yet to be handed over. Any more go unwatched.
@@ -86,8 +88,10 @@ func (l *listener) Accept() (net.Conn, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	l.watch.add(accepted, l.rank+1)
-	return conn{accepted}, nil
+	conn := loop.Wrap(accepted) // whose descriptor may change
+	conn.BeforeClose = func() { shutDown(conn) }
+	l.watch.add(conn, l.rank+1)
+	return conn, nil
 }
 
 func (l *listener) listenAgain() error {
@@ -111,13 +115,6 @@ func (l *listener) Close() error {
 	l.closed.Store(true)
 	shutDown(l)
 	return l.TCPListener.Close()
-}
-
-type conn struct{ *net.TCPConn }
-
-func (c conn) Close() error {
-	shutDown(c)
-	return c.TCPConn.Close()
 }
 
 // shutDown does what closing would, were there no other copy. It also has the

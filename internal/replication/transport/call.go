@@ -196,7 +196,8 @@ func (t *Transport) answerCalls(ctx context.Context, peer string, sock *socket, 
 	closeWhenDone(ctx, sock)
 	t.writeWithProof(conn, welcome{incarnation: t.config.Self.Incarnation}.encode(), listener)
 	sock.watchReads(recordBytes, lineLife+callSilenceMax, func() {})
-	for turns, err := t.lines.turnsOf(peer), sock.holdWrites(); err == nil; {
+	sock.holdWrites()
+	for turns, err := t.lines.turnsOf(peer), error(nil); err == nil; {
 		var length uint32
 		if length, err = readLength(conn); err != nil {
 			return

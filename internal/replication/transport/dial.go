@@ -114,13 +114,11 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	}
 	closeWhenDone(ctx, sock)
 	incarnation, err := t.greet(ctx, secure, l.name)
-	if err == nil {
-		err = sock.holdWrites()
-	}
 	if err != nil {
 		return false, fmt.Errorf("greet %s: %w", address, err)
 	}
 
+	sock.holdWrites()
 	t.count(sock, l.name)
 	frames := newFrameWriter(secure, t.config.Compress)
 	if t.config.Compress {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/loop"
 )
 
 // roundTripMax is how long connecting may take, and then each step of the handshake.
@@ -48,7 +50,7 @@ func tryToReach(ctx context.Context, address string, config *tls.Config) (*socke
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTripMax)
 	defer cancel()
-	sock := &socket{Conn: conn}
+	sock := &socket{Conn: loop.Wrap(conn)}
 	secure := tls.Client(sock, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		conn.Close()

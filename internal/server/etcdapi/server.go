@@ -164,7 +164,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.throttle = cmp.Or(o.Throttle, throttle.New())
 	s.throttle.Follow(func() *limit.Set { return s.limits().Set() })
 	s.Frontend = frontend.New(frontend.Options{
-		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone,
+		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone, Loop: true,
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,
 		Logger: o.Logger, ObserveDenial: o.ObserveDenial, UserOfCall: s.userOfCall, Vet: s.vet, CallEnded: s.callEnded,
 	}, s.interceptUnary, s.interceptStream)

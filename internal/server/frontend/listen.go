@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/cairn-kv/cairn/internal/base/loop"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
@@ -60,6 +61,9 @@ func (s *Frontend) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
+			if s.options.Loop {
+				conn = loop.Wrap(conn)
+			}
 			go s.route(conn.(tcpConn), toHTTP)
 		case s.running.Err() != nil:
 			return nil

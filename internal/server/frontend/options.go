@@ -26,6 +26,8 @@ const MessageOverheadBytes = 512 << 10
 
 // Options configures a Frontend. A zero field means its default.
 type Options struct {
+	// Loop moves the connections that make prompt calls to package loop, where a node's peers and its log are.
+	Loop            bool
 	MaxRequestBytes int           // of one write
 	WriteTimeout    time.Duration // also bounds a response's wait for room
 	Limits          quota.Limits

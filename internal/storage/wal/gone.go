@@ -14,6 +14,7 @@ var ErrGone = errors.New("deleted or replaced while this node was using it")
 // lost its name goes on taking writes, so Append cannot tell. Call it now and then.
 // Once it has failed, the log writes nothing more: the directory may be somebody else's.
 func (l *Log) Check() error {
+	l.worker.StepAside()
 	if !l.manifestMu.TryLock() { // appends must not wait for Prepare's syncs
 		return nil
 	}

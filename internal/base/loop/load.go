@@ -1,0 +1,40 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// loadInterval is the time over which the tasks' work is added up.
+	loadInterval = 50 * time.Millisecond
+	// From busyPercent of one thread's time the loop is busy, and from overPercent it is overloaded.
+	busyPercent = 25
+	overPercent = 90
+)
+
+// A load says how much work the tasks have had lately, on the loop or off it.
+type load struct {
+	work    atomic.Int64 // their time, since then
+	since   time.Time    // the loop's
+	percent atomic.Int64
+}
+
+func (l *load) add(took time.Duration) { l.work.Add(int64(took)) }
+
+func (l *load) charge(f func()) {
+	began := time.Now()
+	f()
+	l.add(time.Since(began))
+}
+
+func (l *load) isBusy() bool { return l.percent.Load() >= busyPercent }
+func (l *load) isOver() bool { return l.percent.Load() >= overPercent }
+
+// review is for the loop to call, often.
+func (l *load) review(now time.Time) {
+	if passed := now.Sub(l.since); passed >= loadInterval {
+		l.percent.Store(l.work.Swap(0) / int64(passed/100))
+		l.since = now
+	}
+}
