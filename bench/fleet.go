@@ -65,7 +65,7 @@ func (f *fleet) run(ctx context.Context) error {
 		}
 		f.report.Shifts[len(f.report.Shifts)-1].print()
 	}
-	f.report.Shifts[0].printHeadline()
+	f.report.Shifts[0].printHeadline(f.report.Shifts[1:]...)
 	return nil
 }
 

@@ -93,6 +93,7 @@ func (s shift) play(g *load.Generator, name string, rate float64) (*shiftResult,
 	for _, list := range book.lists {
 		r.ListSeconds = (list.to - list.from).Seconds()
 	}
+	r.notePart("between broadcasts", record.BetweenBroadcasts())
 	r.note("during the list", book.lists.contain)
 	r.note(fmt.Sprintf("after %d compactions", len(book.compactions)), book.compactions.contain)
 	var takeovers spells
@@ -183,7 +184,11 @@ func beside(ctx context.Context, work func(context.Context) error, routines ...r
 
 // note adds an episode, if any write was due in it.
 func (r *shiftResult) note(name string, during func(due time.Duration) bool) {
-	if l := r.record.Where(during).Summary().LastWatcher; l.Count > 0 {
+	r.notePart(name, r.record.Where(during))
+}
+
+func (r *shiftResult) notePart(name string, part *load.Record) {
+	if l := part.Summary().LastWatcher; l.Count > 0 {
 		r.Episodes = append(r.Episodes, episode{name, l})
 	}
 }
@@ -209,10 +214,15 @@ func (r *shiftResult) print() {
 	t.print()
 }
 
-func (r *shiftResult) printHeadline() {
+// printHeadline puts the figures of the server with no store beside r's, if that is among the others.
+func (r *shiftResult) printHeadline(others ...*shiftResult) {
 	fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f p50_ms=%.2f", r.Whole.LastWatcher.P99, r.Whole.Rate, r.Whole.LastWatcher.P50)
 	if u := r.Usage; u.ZoneBytesPerSecond > 0 {
 		fmt.Printf(" cores=%.2f zone_bytes=%.0f", u.Cores, u.ZoneBytesPerSecond/r.Whole.Rate)
+	}
+	if i := slices.IndexFunc(others, func(o *shiftResult) bool { return o.System == system.Relay }); i >= 0 {
+		floor := others[i]
+		fmt.Printf(" floor_p99=%.2f floor_p50=%.2f floor_cpu=%.2f", floor.Whole.LastWatcher.P99, floor.Whole.LastWatcher.P50, floor.Usage.Cores)
 	}
 	if r.Kill != nil {
 		fmt.Printf(" kill_p99_ms=%.0f stored_gb=%.1f", r.Kill.LastWatcher.P99, float64(r.StoredBytes)/1e9)

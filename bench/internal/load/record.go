@@ -79,6 +79,21 @@ func (r *Record) Where(keep func(due time.Duration) bool) *Record {
 	return &kept
 }
 
+// BetweenBroadcasts returns the record without the writes that were under way together with a broadcast.
+// The generator reads that from every connection, so those writes wait for the generator too.
+func (r *Record) BetweenBroadcasts() *Record {
+	end := func(w *write) time.Duration { return time.Duration(max(w.confirmed.Load(), w.delivered.Load())) }
+	broadcasts := slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return w.key != r.settings })
+	kept := *r
+	kept.writes = slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool {
+		for len(broadcasts) > 0 && end(broadcasts[0]) < w.due {
+			broadcasts = broadcasts[1:]
+		}
+		return len(broadcasts) > 0 && broadcasts[0].due <= end(w)
+	})
+	return &kept
+}
+
 // Summary returns the record's figures.
 func (r *Record) Summary() Summary {
 	s := Summary{Seconds: (r.To - r.From).Seconds(), Failures: r.failures}
