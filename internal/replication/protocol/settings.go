@@ -32,9 +32,10 @@ type agreement struct {
 // LeftOut says which of a process's periods are only defaults.
 type LeftOut struct{ Retention, RestorePeriod, DeleteGrace bool }
 
-// A wish is what a process asks for, and the overrides that it was worked out from.
+// A wish is what a process asks for, and what that follows from beside its flags.
 type wish struct {
 	head.Settings
+	keep      head.Keep // as it was when the overrides last changed
 	overrides setting.Values
 	first     bool
 }
@@ -54,7 +55,7 @@ func (c *Config) newWish(keep head.Keep, overrides setting.Values) wish {
 			asked.DeleteGrace = longest.DeleteGrace
 		}
 	}
-	return wish{Settings: overrides.Over(asked), overrides: overrides}
+	return wish{Settings: overrides.Over(asked), keep: keep, overrides: overrides}
 }
 
 // firstWish is for a process that has no state yet, and so knows no overrides. A recovery that has lost the head
@@ -70,10 +71,11 @@ func (m *Machine) updateWish() {
 	if m.restore.needed {
 		return
 	}
-	if overrides, _ := m.app.Overrides(); m.wish.first || overrides != m.wish.overrides {
-		m.wish = m.newWish(m.head.Keep, overrides)
+	overrides, _ := m.app.Overrides()
+	if m.wish.first || overrides != m.wish.overrides {
+		m.wish.keep = m.head.Keep
 	}
-	if m.record.Settings != m.wish.Settings {
+	if m.wish = m.newWish(m.wish.keep, overrides); m.record.Settings != m.wish.Settings {
 		m.record.Settings = m.wish.Settings
 		m.record.Serial++
 	}
