@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,12 +19,19 @@ import (
 // and requests. Times here are simulated, and so the same on every machine.
 var tellings = flag.Uint64("tellings", 10, "how many seeds each story is told with")
 
-var storyFailed atomic.Bool
+var (
+	storyFailed atomic.Bool
+	told        sync.Map // the names of the top-level tests that have told a story
+)
 
 // tell starts a cluster under load, runs the story, and requires health after it.
 func tell(t *testing.T, p plan, story func(w *world)) { tellTimes(t, *tellings, p, story) }
 
 func tellTimes(t *testing.T, times uint64, p plan, story func(w *world)) {
+	test, _, isVariant := strings.Cut(t.Name(), "/")
+	if _, again := told.LoadOrStore(test, true); again && isVariant && testing.Short() {
+		t.Skip("a short run tells one variant of each story")
+	}
 	t.Parallel()
 	var gaps []time.Duration
 	if storyFailed.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
