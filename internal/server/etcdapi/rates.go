@@ -109,12 +109,20 @@ func (s *Server) payForWrite(ctx context.Context, w *write) error {
 		}
 		paid, err := awaitRates(ctx, d, how)
 		if err != nil {
-			return requestid.Refused(codes.ResourceExhausted, err)
+			return s.unlessApplied(ctx, requestid.Refused(codes.ResourceExhausted, err))
 		}
 		defer paid()
 	}
 	d.Pay()
 	return nil
+}
+
+// unlessApplied returns nil if an earlier copy of the call was applied, so that this one goes on to get its response. Otherwise none ever will be.
+func (s *Server) unlessApplied(ctx context.Context, refusal error) error {
+	if _, applied := requestid.AppliedAt(s.errorForAllCopies(ctx, grpcserver.CallOf(ctx).Method(), nil, refusal)); applied {
+		return nil
+	}
+	return refusal // which passes through errorForAllCopies again
 }
 
 // errorOfVerdict is errorFor, but names the limit that has refused a write.

@@ -10,8 +10,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/operator"
 )
 
@@ -99,5 +105,27 @@ func TestARangeStreamWaitsBetweenItsPartsAndGoesOnOnceTheLimitIsRemoved(t *testi
 	}
 	if keys != 3 {
 		t.Errorf("%d keys have come", keys)
+	}
+}
+
+func TestARepeatThatIsOverARateIsToldTheTruthOfItsFirstCopy(t *testing.T) {
+	t.Parallel()
+	for _, firstIsEarly := range []bool{true, false} {
+		node, put := apitest.NewNode(t), &pb.PutRequest{Key: []byte("k")}
+		first := store.Proposal{Command: store.Put(put), ID: requestid.ID{Nonce: [16]byte{1}, Since: 1}}
+		f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+			if p.Command.Kind == store.KindFence && firstIsEarly {
+				must(node.Submit(ctx, first))
+			}
+			return node.Submit(ctx, p)
+		}}, etcdapi.Options{})
+		f.limit(t, "", limit.WrittenBytes, 1)
+		must(f.Put(t.Context(), "debt", strings.Repeat("v", 10_000)))
+		_, err := f.kv().Put(metadata.AppendToOutgoingContext(t.Context(),
+			requestid.IDKey, requestid.FormatID(first.ID), requestid.RepeatKey, "true", frontend.ClientKey, "10.0.0.1"), put)
+		must(node.Submit(t.Context(), first))
+		if applied := node.History.Current().Get(put.Key) != nil; applied != firstIsEarly || applied && err != nil || !applied && !requestid.IsOverRate(err) {
+			t.Errorf("with the first copy early: %v, it is applied: %v, and the repeat gets %v", firstIsEarly, applied, err)
+		}
 	}
 }
