@@ -37,7 +37,7 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 |---|---|---|
 | `TestLongSnapshotIsSparedAndDoesNotHoldUpFolding` | Its fake sleep returns at once, so the snapshot went on beside a collection for as long as the scheduler allowed: from 3 to 10 steps in 300 runs. | It also runs with a sleep that outlasts every collection. Only that counts the steps, which are always 10. |
 | `TestABadEventIsCaught`, `TestAWriteWhoseReplyIsLostTakesEffectOnce` | An open loop of compare-and-sets on a few keys. Once behind, each write conflicts with all that wait, and it never catches up. | The test slows its arrivals while 100 writes wait. On part of one core the package passed in 53 s, and before it did not end in 60. |
-| `TestRoutesRideOutARandomMixOfFaults` | The product's. A write with a deadline of 50 to 200 ms that met a hiccup was late, and so was told `too many requests`. The log of the last such failure is lost; an earlier one has that cause. With the gate's notion of a silence, ten starved runs passed. With 15 times as many such writes and random stalls, one of three still failed. | Package client lets so short a deadline pass instead. |
+| `TestRoutesRideOutARandomMixOfFaults` | The product's. A write with a deadline of 50 to 200 ms that met a hiccup was late, and so was told `too many requests`. The log of the last such failure is lost; an earlier one has that cause. With the gate's notion of a silence, ten starved runs passed. With 15 times as many such writes and random stalls, one of three still failed. | A node or a proxy now calls so short a wait no overload. |
 | `TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions` | Thirteen clusters in one share, and bcrypt under the detector. | As above. |
 
 ## The tests that had become weaker

@@ -162,29 +162,6 @@ func TestARefusedWriteThatNeverGetsThroughIsToldSoBeforeItsDeadline(t *testing.T
 	})
 }
 
-func TestAWriteThatIsOnlyLateForAShortDeadlineEndsByThatDeadline(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		given, refusedAfter time.Duration
-		want                codes.Code
-	}{{50 * ms, 23 * ms, codes.DeadlineExceeded}, {50 * ms, ms, codes.ResourceExhausted}, {900 * ms, 800 * ms, codes.ResourceExhausted}} {
-		synctest.Test(t, func(t *testing.T) {
-			write := (&Retrier{Patience: time.Hour, RetryOverload: true}).exactlyOnce(func(_ context.Context, method string, _, _ any) error {
-				if method != pb.KV_Put_FullMethodName {
-					return nil
-				}
-				time.Sleep(c.refusedAfter)
-				return rpctypes.ErrGRPCRequestTooManyRequests
-			})
-			ctx, cancel := context.WithTimeout(t.Context(), c.given)
-			defer cancel()
-			if err := write(ctx, pb.KV_Put_FullMethodName, new(pb.PutRequest), new(pb.PutResponse)); status.Code(err) != c.want {
-				t.Errorf("refused after %v of %v, it ends with %v", c.refusedAfter, c.given, err)
-			}
-		})
-	}
-}
-
 func TestANodeThatIsBehindHasAMomentToCatchUpBeforeItIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: pb.KV_Range_FullMethodName}

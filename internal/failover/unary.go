@@ -30,8 +30,6 @@ const (
 	// It doubles whenever it is reached, since the cluster or the link may be slow.
 	copyTimeoutMin      = 2 * time.Second
 	firstCopyTimeoutMax = 8 * time.Second
-	// hiccupMax is how long a cluster with room to spare may keep a write waiting, as after a failover.
-	hiccupMax = 500 * time.Millisecond
 	// slowLinkBytesPerSecond gives a large request time to be sent, beyond that limit.
 	slowLinkBytesPerSecond = 100 << 10
 	// sightingAgeMax is how long a revision that a response showed serves for new ids.
@@ -289,14 +287,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			return err
 		}
 		if r.RetryOverload && !w.inDoubt && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			deadline, ok := ctx.Deadline()
-			switch {
-			case r.refused.noteRefusal():
-				return err
-			case ok && wasOnlyLate(began, deadline):
-				<-ctx.Done()
-				return status.FromContextError(ctx.Err()).Err()
-			case ok && time.Until(deadline) < 2*pauseMax:
+			if deadline, ok := ctx.Deadline(); r.refused.noteRefusal() || ok && time.Until(deadline) < 2*pauseMax {
 				return err
 			}
 			if !hasTurn {
@@ -364,13 +355,6 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 func (w *write) outlastsCopy(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
 	return waitedItsTime(w.loop.lastBegan) && (!ok || time.Until(deadline) > 2*pauseMax)
-}
-
-// wasOnlyLate reports whether a copy that began then was refused for a deadline so short that any hiccup would have passed it.
-// That is no sign of an overload. A node waits for about half of a write's time before it calls it late.
-func wasOnlyLate(began, deadline time.Time) bool {
-	given := deadline.Sub(began)
-	return given < hiccupMax && time.Since(began) >= given/3
 }
 
 // waitedItsTime reports whether a copy that began then is older than any that an overloaded node refuses for want of room.

@@ -8,6 +8,9 @@
 
 **Tried.** To drop the leader's own cancelled writes from its line, and to keep its own writes out of the line while the backlog is full, as before [1060](../1060-one-fair-queue.md). With each the seed failed in the same way, about 6 s later. Neither was kept.
 
-**Left to try.** Give the simulated writes their deadlines, and have a follower tell the leader of a write that is cancelled.
+**A second look.** The seed no longer shows it, though nothing was mended. A story with that backlog, no voters and slow puts does: its longest gaps are 2.5 s with puts that are 150 ms slower, 3.3 s with 300, and over 5 s with 450.
+Half of the places do go to the oldest writes, whose callers have gone. But to tell the leader the deadlines did not save the story at 450, where a commit itself probably takes most of a caller's 2 s.
+
+**Left to try.** Count the time of a commit when the leader judges whether a write is late.
 
 **Test.** `TestWritesAreConfirmedThoughTheBacklogHoldsOneAndCommitsWaitForTheBucket` in test/sim, with `-known`.

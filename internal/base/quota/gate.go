@@ -105,7 +105,7 @@ const (
 	insistence = 3
 	// refusalLeadMax is time enough for a refusal to reach a caller before its deadline.
 	refusalLeadMax = 250 * time.Millisecond
-	// After a silence of stallMin, the queue is judged as it is after a takeover.
+	// stallMin is what a failover may take. After a silence of that length, the queue is judged as it is after a takeover.
 	stallMin = 500 * time.Millisecond
 	// A write is stuck once it has taken stuckFactor times what it should.
 	stuckFactor = 4
@@ -137,8 +137,8 @@ func Express(c fair.Caller) fair.Caller {
 // Useful returns how long a write may wait whose caller gives up after so long. All that the caller would hear after that is its own timeout.
 func Useful(left time.Duration) time.Duration { return max(left-min(left/10, refusalLeadMax), 1) }
 
-// WasHeldUp reports whether a write that has been turned away, here or further on, has spent half of its time in a silence.
-// It was then late for want of a leader or the like, and its caller must not be told that there are too many requests.
+// WasHeldUp reports whether a write that has been turned away, here or further on, was only late, so that its caller must not be told
+// that there are too many requests. It has spent half of its time in a silence, or had less time than what a failover leaves may take.
 func (g *Gate) WasHeldUp(t *Ticket) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -147,7 +147,7 @@ func (g *Gate) WasHeldUp(t *Ticket) bool {
 }
 
 func (g *Gate) heldUp(t *Ticket, now time.Time) bool {
-	return 2*g.silence.longestSince(t.enteredAt, now) >= now.Sub(t.enteredAt)
+	return t.Left < stallMin && g.limit.Load() == waitingMax || 2*g.silence.longestSince(t.enteredAt, now) >= now.Sub(t.enteredAt)
 }
 
 // isHopeless reports whether t would be late if the queue took so much longer. One that was held up may yet meet no queue.

@@ -419,3 +419,16 @@ func TestAWriteThatIsLateBehindOthersIsOneTooManyAndIsToldInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortDeadlineThatPassesBehindABurstIsNoOverload(t *testing.T) {
+	onRig(t, 40_000, func(r *rig) {
+		c := &client{rate: 30_000, cost: 1}
+		r.run(2*time.Second, c)
+		c.rate = 400_000
+		r.run(40*ms, c)
+		c.rate, c.deadline = 30_000, 50*ms
+		if r.run(300*ms, c); c.refused > 0 || c.heldUp == 0 {
+			t.Errorf("%d writes were too many, and %d were held up", c.refused, c.heldUp)
+		}
+	})
+}
