@@ -34,7 +34,8 @@ These are single runs of three nodes, each on one core of its own, at 3,000 writ
 | two busy loops on the leader's core | 24%, 72% | 6 s | 8; 1,067; 77 |
 | a cgroup limit of 0.4 cores on the leader | 23%, 69% | 5 s | 3; 168; 22 |
 | two busy loops on every node's core, at 2,000 a second | | never | |
-| an overload of 9,000 a second | | never | |
+| an overload of 9,000 or 10,000 a second | | never, but each run had a takeover, since a leader on one core fell silent | |
+| each sync of the leader's log takes 200 ms, on shared cores | | never | a write took 20 to 40 ms |
 
 The old leader's own clients stay on a slow machine. A follower alone on one core gets only 70%, since its threads wait for each other, which makes a handover less likely.
 Stolen time was not tried on real processes, since it cannot be made here.

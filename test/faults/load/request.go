@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,7 +32,7 @@ func (l *Load) sendWithin(ctx context.Context, e *endpoint, r *request) *record.
 	r.Endpoint, r.Call = e.address, l.Now()
 	err := r.perform(ctx, e.client)
 	r.conclude(l.Now(), err)
-	if errors.Is(err, rpctypes.ErrTooManyRequests) {
+	if errors.Is(err, rpctypes.ErrTooManyRequests) || isRefusedAsLate(err) {
 		l.overloads.Add(1)
 	}
 	if r.Wrote() {
@@ -196,4 +197,9 @@ func kvOf(kv *mvccpb.KeyValue) record.KV {
 		return record.KV{}
 	}
 	return record.KV{Key: string(kv.Key), Value: record.DigestOf(kv.Value), Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
+}
+
+// isRefusedAsLate reports whether a node has said that it turned a write away which a stall had made late.
+func isRefusedAsLate(err error) bool {
+	return err != nil && requestid.IsRefused(err) && strings.HasSuffix(err.Error(), context.DeadlineExceeded.Error())
 }
