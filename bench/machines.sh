@@ -50,7 +50,7 @@ relay)
 	start relay bench relay --listen 0.0.0.0:2479
 	;;
 floor) # NUMBER FLAG...; the relay keeps its values in memory, so a machine has fewer tasks
-	load floor "$2" --tasks 3 --endpoints 127.0.0.1:2479 "${@:3}"
+	load floor "$2" --tasks 3 --endpoints "${RELAY:-127.0.0.1}:2479" "${@:3}"
 	;;
 profile) # NAME SECONDS
 	curl -sS -o "$RESULTS/$2.pprof" "http://127.0.0.1:2381/debug/pprof/profile?seconds=$3"
