@@ -19,14 +19,14 @@ func (e *env) delegateChunk(epoch entry.Epoch, after entry.Position, records []e
 		plainBytes, storedBytes = plainBytes+int64(r.PlainBytes()), storedBytes+int64(len(r.Bytes()))
 	}
 	order := deputy.Order{Cluster: e.peers.Cluster, Epoch: epoch, After: after, Last: records[len(records)-1].Position}
-	given := e.Elapsed()
+	given := monotonic()
 	name := e.rota.Choose(given, order.Last, plainBytes, e.ableDeputies(order))
 	if name == "" {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
 	startRequest(e, func(c head.Chunk, err error) {
-		if e.rota.Done(name, given, e.Elapsed(), err != nil) {
+		if e.rota.Done(name, given, monotonic(), err != nil) {
 			e.logger.Info("a follower was slow or failed to upload a chunk, so it is spared that for a while", "follower", name, "error", err)
 		}
 		done(c, err)

@@ -36,14 +36,13 @@ func TestABusyLeadersFollowersUploadChunksThatTheBucketAloneServes(t *testing.T)
 		})
 	}
 	var written []string
-	var revision int64
 	for round := 0; !delegated(); round++ {
 		roundBegan := time.Now()
 		err := errors.Join(errorOf(client.Put(ctx, "huge", huge)), errorOf(client.Put(ctx, "huge", huge)))
 		for range 10 {
 			key := fmt.Sprint("small/", len(written))
-			if r, err := client.Put(ctx, key, key); err == nil {
-				written, revision = append(written, key), r.Header.Revision
+			if _, err := client.Put(ctx, key, key); err == nil {
+				written = append(written, key)
 			}
 			time.Sleep(40 * time.Millisecond)
 		}
@@ -55,8 +54,19 @@ func TestABusyLeadersFollowersUploadChunksThatTheBucketAloneServes(t *testing.T)
 			t.Fatal("no follower has uploaded a chunk")
 		}
 	}
-	_, err = c.AwaitHead(ctx, "the last write", func(h head.Head) bool { return h.Tip.Revision >= revision })
-	must(t, err)
+	flush := func() {
+		r, err := client.Put(ctx, "last", "")
+		must(t, err)
+		_, err = c.AwaitHead(ctx, "the last write", func(h head.Head) bool { return h.Tip.Revision >= r.Header.Revision })
+		must(t, err)
+	}
+	flush()
+	time.Sleep(3 * time.Second) // after which the leader is not busy, and every order has ended
+	began = time.Now()
+	flush()
+	if now, _ := c.Leader(ctx); now == leader && delegated() {
+		t.Error("a leader that is no longer busy still has its followers upload")
+	}
 
 	reader, err := c.AddNode("--read-only")
 	must(t, err)

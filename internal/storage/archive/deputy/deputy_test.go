@@ -141,7 +141,7 @@ func (c *cutter) cut(chunks int, interval time.Duration, failing string) (who st
 	return who
 }
 
-func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatFailed(t *testing.T) {
+func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatKeepsFailing(t *testing.T) {
 	var c cutter
 	want := func(got, want string) {
 		t.Helper()
@@ -153,7 +153,8 @@ func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatFailed(t *testing.T) {
 	c.now += time.Minute
 	want(c.cut(8, time.Second/10, ""), "----abab")
 	want(c.Choose(c.now, c.last, 16<<20, []string{"a"}), "")
-	want(c.cut(5, time.Second/10, "a"), "abbbb")
+	want(c.cut(4, time.Second/10, "a")+c.cut(2, time.Second/10, ""), "ababab")
+	want(c.cut(9, time.Second/10, "a"), "abababbbb")
 	if who := c.cut(210, time.Second/10, ""); strings.Index(who, "a") < 190 || !strings.HasSuffix(who, "abab") && !strings.HasSuffix(who, "baba") {
 		t.Errorf("during and after a rest the chunks went to %q", who)
 	}

@@ -12,8 +12,9 @@ const (
 	busyBytes, busyWithin = 64 << 20, 2 * time.Second
 	// ordersMax bounds the memory that one deputy gives to chunks.
 	ordersMax = 6
-	// A deputy that has failed, or taken slowAfter, gets no order for restTime.
+	// A deputy gets no order for restTime once one has taken slowAfter, or failuresMax in a row have failed. Any store fails a request now and then.
 	slowAfter, restTime = 2 * time.Second, 20 * time.Second
+	failuresMax         = 3
 )
 
 // A Rota chooses who uploads each chunk. It has no clock, and is not safe for concurrent use. The zero one is ready.
@@ -28,6 +29,7 @@ type Rota struct {
 
 type standing struct {
 	orders, lastTurn int
+	failures         int // in a row
 	restUntil        time.Duration
 }
 
@@ -79,7 +81,10 @@ func (r *Rota) standingOf(name string) *standing {
 // Done takes in how an order that was given at some time has ended. It reports whether that begins a rest.
 func (r *Rota) Done(name string, given, now time.Duration, failed bool) (rests bool) {
 	s := r.standingOf(name)
-	if s.orders--; now < s.restUntil || !failed && now-given < slowAfter {
+	if s.orders, s.failures = s.orders-1, s.failures+1; !failed {
+		s.failures = 0
+	}
+	if now < s.restUntil || s.failures < failuresMax && now-given < slowAfter {
 		return false
 	}
 	s.restUntil = now + restTime
