@@ -50,7 +50,7 @@ func (m *merge) run(paths []string) error {
 	if m.timeline {
 		m.timelineTable().print()
 	}
-	writes := table{{"to the last watcher, ms", "from", "s", "due a second", "p50", "p99", "p99.9", "max", "confirm p50", "p99", "lag p99", "unfinished", "gap", "each generator's p99"}}
+	writes := table{{"to the last watcher, ms", "from", "s", "due a second", "p50", "p90", "p99", "max", "confirm p50", "p99", "lag p99", "unfinished", "gap", "each generator's p99"}}
 	for _, s := range spells {
 		writes.add(m.row(s)...)
 		if s.Name == loadingSpell || strings.HasSuffix(s.Name, stepSpell) {
@@ -109,8 +109,8 @@ func (m *merge) row(s trace.Spell) []string {
 	from, through := s.From.Unix(), max(s.From.Unix(), s.To.Unix()-1)
 	all, each := m.between(from, through)
 	watcher, confirm := all.LastWatcher.Milliseconds, all.Confirm.Milliseconds
-	figures := fmt.Sprintf("%s %.0f %d %.1f %.1f %.0f %.0f %.1f %.1f %.1f %d %d", s.From.UTC().Format(time.TimeOnly), s.To.Sub(s.From).Seconds(),
-		all.Confirm.Count()/int(through-from+1), watcher(0.5), watcher(0.99), watcher(0.999), watcher(1), confirm(0.5), confirm(0.99),
+	figures := fmt.Sprintf("%s %.0f %d %.1f %.1f %.1f %.0f %.1f %.1f %.1f %d %d", s.From.UTC().Format(time.TimeOnly), s.To.Sub(s.From).Seconds(),
+		all.Confirm.Count()/int(through-from+1), watcher(0.5), watcher(0.9), watcher(0.99), watcher(1), confirm(0.5), confirm(0.99),
 		all.Lag.Milliseconds(0.99), all.Unfinished, s.Gap.Milliseconds())
 	return slices.Concat([]string{s.Name}, strings.Fields(figures), []string{each})
 }
@@ -137,6 +137,9 @@ func (m *merge) machineTable(s trace.Spell) table {
 		"MB/s in", "out", "disk read", "written", "to bucket", "in a sync, %", "each, ms", "a write, ms", "queued", "GB of memory"}}
 	for _, machine := range m.machines {
 		rises, means, seconds := sumSamples(machine.Samples, s)
+		if seconds == 0 {
+			continue
+		}
 		cpu := (rises["cpu_user"] + rises["cpu_kernel"] + rises["cpu_withheld"] + rises["cpu_disk"] + rises["cpu_idle"]) / 100
 		megabytes := func(name string) float64 { return rises[name] / seconds / 1e6 }
 		each := func(sum, count string) float64 { return 1000 * rises[sum] / max(rises[count], 1) }

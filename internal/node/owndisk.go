@@ -95,3 +95,11 @@ func useHeadroom(dir string) {
 		_ = os.Truncate(path, file.Size()/2) // if that fails, the writes say that the disk is full
 	}
 }
+
+// freeBytesFor returns the room for a folder of dataDir. That may not exist yet, or may be a mount or a link that leads to another disk.
+func freeBytesFor(dataDir, folder string) (int64, error) {
+	if free, err := wal.OS.FreeBytes(folder); err == nil {
+		return free, nil
+	}
+	return wal.OS.FreeBytes(dataDir)
+}

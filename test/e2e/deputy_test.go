@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,18 +15,18 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// Two huge writes make the leader busy for a moment, at little cost.
+// With chunks of 1 MiB, one write of 4 MiB makes the leader busy, however slow the machine is.
 func TestABusyLeadersFollowersUploadChunksThatTheBucketAloneServes(t *testing.T) {
 	t.Parallel()
-	flags := []string{"--max-request-bytes=34MiB", "--memory-bytes=16GiB", "--flush-interval=100ms", "--leader-timeout=5s"}
+	flags := []string{"--max-request-bytes=5MiB", "--chunk-bytes=1MiB", "--flush-interval=100ms", "--leader-timeout=5s"}
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: flags}), clustertest.Context(t)
 	leader, err := c.Leader(ctx)
 	must(t, err)
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{leader.ClientAddress}, MaxCallSendMsgSize: 34 << 20})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{leader.ClientAddress}, MaxCallSendMsgSize: 5 << 20})
 	must(t, err)
 	defer client.Close()
 
-	began, huge := time.Now(), strings.Repeat("huge", 33<<18)
+	began := time.Now()
 	delegated := func() bool {
 		requests, err := c.Emulator().Log(ctx, began)
 		must(t, err)
@@ -36,26 +35,19 @@ func TestABusyLeadersFollowersUploadChunksThatTheBucketAloneServes(t *testing.T)
 		})
 	}
 	var written []string
-	for round := 0; !delegated(); round++ {
-		roundBegan := time.Now()
-		err := errors.Join(errorOf(client.Put(ctx, "huge", huge)), errorOf(client.Put(ctx, "huge", huge)))
-		for range 10 {
-			key := fmt.Sprint("small/", len(written))
-			if _, err := client.Put(ctx, key, key); err == nil {
-				written = append(written, key)
-			}
-			time.Sleep(40 * time.Millisecond)
+	for !delegated() {
+		_, _ = client.Put(ctx, "large", strings.Repeat("text", 1<<20)) // a slow machine may time out, and gets another
+		key := fmt.Sprint("small/", len(written))
+		if _, err := client.Put(ctx, key, key); err == nil {
+			written = append(written, key)
 		}
-		switch {
-		case delegated():
-		case err != nil || time.Since(roundBegan) > 2*time.Second || strings.Contains(leader.Log(), "spared"):
-			t.Skip("a busy machine is too slow to make the leader busy")
-		case round == 5:
-			t.Fatal("no follower has uploaded a chunk")
-		}
+		time.Sleep(200 * time.Millisecond)
 	}
 	flush := func() {
 		r, err := client.Put(ctx, "last", "")
+		for err != nil && ctx.Err() == nil {
+			r, err = client.Put(ctx, "last", "")
+		}
 		must(t, err)
 		_, err = c.AwaitHead(ctx, "the last write", func(h head.Head) bool { return h.Tip.Revision >= r.Header.Revision })
 		must(t, err)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"sort"
 	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
@@ -45,9 +46,9 @@ func (a *Audience) passOver(w *watcher, compacted int64) {
 	w.last.Store(compacted)
 }
 
-// awaitRevisions waits until the ledger has the revision of every write that has begun, but for deletions, of which only a watcher may tell.
-func (g *Generator) awaitRevisions() error {
-	through := g.ledger.count.Load()
+// awaitRevisions waits until the ledger has the revision of every write that may be compacted, but for deletions, of which only a watcher may tell.
+func (g *Generator) awaitRevisions(compacted int64) error {
+	through := writeID(sort.Search(int(g.ledger.count.Load()), func(i int) bool { return g.ledger.at(writeID(i+1)).after >= compacted }))
 	return g.await("writes were never confirmed", func() int64 {
 		id := g.compactions.settled.Load()
 		for id < through && (g.ledger.at(id+1).confirmed.Load() != 0 || g.ledger.at(id+1).kind == workload.Delete) {

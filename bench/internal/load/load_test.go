@@ -169,7 +169,7 @@ func TestAnIgnoredCompareIsNamedThoughAWatcherSeesItFirst(t *testing.T) {
 	var base *write
 	var versions []wire.KeyValue
 	for _, revision := range []int64{10, 20, 30} {
-		w := l.add(workload.Update, 1, 0, 0)
+		w := l.add(workload.Update, 1, 0, 0, 0)
 		if w.revision.Store(revision); base == nil {
 			base = w
 		} else {
@@ -188,7 +188,7 @@ func TestAReadIsRightOnlyWhileItsValueWasCurrent(t *testing.T) {
 	l := newLedger(fleet)
 	var versions []wire.KeyValue
 	for _, revision := range []int64{10, 20} {
-		w := l.add(workload.Update, 1, 0, 0)
+		w := l.add(workload.Update, 1, 0, 0, 0)
 		if err := l.committed(w, revision); err != nil {
 			t.Fatal(err)
 		}

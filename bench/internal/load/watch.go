@@ -149,7 +149,7 @@ func (a *Audience) follow(l *link, endpoint string) error {
 	call := wire.Call{Method: pb.Watch_Watch_FullMethodName, Metadata: map[string]string{rpctypes.MetadataRequireLeaderKey: rpctypes.MetadataHasLeader}}
 	compacted := a.g.compacted.Load()
 	if compacted > 0 && a.g.Party.Size > 1 {
-		if err := a.g.awaitRevisions(); err != nil {
+		if err := a.g.awaitRevisions(compacted); err != nil {
 			return err
 		}
 		for _, w := range l.watchers {

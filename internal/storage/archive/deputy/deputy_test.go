@@ -142,7 +142,7 @@ func (c *cutter) cut(chunks int, interval time.Duration, failing string) (who st
 }
 
 func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatKeepsFailing(t *testing.T) {
-	var c cutter
+	c := cutter{Rota: Rota{ChunkBytes: 16 << 20}}
 	want := func(got, want string) {
 		t.Helper()
 		if got != want {
@@ -155,9 +155,8 @@ func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatKeepsFailing(t *testing
 	want(c.Choose(c.now, c.last, 16<<20, []string{"a"}), "")
 	want(c.cut(4, time.Second/10, "a")+c.cut(2, time.Second/10, ""), "ababab")
 	want(c.cut(9, time.Second/10, "a"), "abababbbb")
-	if who := c.cut(210, time.Second/10, ""); strings.Index(who, "a") < 190 || !strings.HasSuffix(who, "abab") && !strings.HasSuffix(who, "baba") {
-		t.Errorf("during and after a rest the chunks went to %q", who)
-	}
+	want(c.cut(30, time.Second/10, "a"), "bbbbbabbbbbbbbbbbbbbbbbbbabbbb")
+	want(c.cut(40, time.Second/10, "")[34:], "bababa")
 
 	given := 0
 	for ; given <= ordersMax; given++ {

@@ -7,18 +7,25 @@ import (
 )
 
 const (
-	// A leader is busy once its chunks come to busyBytes within busyWithin. Below that, its work
-	// is under a fifth of a core, and not worth one more request to the bucket for each chunk.
-	busyBytes, busyWithin = 64 << 20, 2 * time.Second
+	// A leader is busy once its chunks come to busyChunks whole ones within busyWithin, which by default is 32 MiB a second.
+	// Below that, their work is under a fifth of a core, and not worth one more request to the bucket for each chunk.
+	busyChunks, busyWithin = 4, 2 * time.Second
+	// Chunks that are set to be smaller than chunkBytesMin take less work than an order does.
+	chunkBytesMin = 1 << 20
 	// ordersMax bounds the memory that one deputy gives to chunks.
 	ordersMax = 6
-	// A deputy gets no order for restTime once one has taken slowAfter, or failuresMax in a row have failed. Any store fails a request now and then.
-	slowAfter, restTime = 2 * time.Second, 20 * time.Second
-	failuresMax         = 3
+	// A deputy rests once an order has taken slowAfter, or failuresMax in a row have failed. Any store fails a request now and then.
+	slowAfter   = 2 * time.Second
+	failuresMax = 3
+	// Rests double until an order goes well. The first is short, since orders fail in any takeover, and a new leader needs the help most.
+	restMin, restMax = time.Second, 30 * time.Second
 )
 
-// A Rota chooses who uploads each chunk. It has no clock, and is not safe for concurrent use. The zero one is ready.
+// A Rota chooses who uploads each chunk. It has no clock, and is not safe for concurrent use.
 type Rota struct {
+	// ChunkBytes is the size of a whole chunk.
+	ChunkBytes int64
+
 	bytes      int64 // of the chunks since meteredAt
 	meteredAt  time.Duration
 	busyUntil  time.Duration
@@ -30,7 +37,7 @@ type Rota struct {
 type standing struct {
 	orders, lastTurn int
 	failures         int // in a row
-	restUntil        time.Duration
+	rest, restUntil  time.Duration
 }
 
 // Choose returns which of the able followers is to upload a chunk of so many plain bytes, or "" if
@@ -62,7 +69,7 @@ func (r *Rota) busy(now time.Duration, bytes int64) bool {
 	if now-r.meteredAt > busyWithin {
 		r.bytes, r.meteredAt = 0, now
 	}
-	if r.bytes += bytes; r.bytes >= busyBytes {
+	if r.bytes += bytes; r.bytes >= busyChunks*max(r.ChunkBytes, chunkBytesMin) {
 		r.bytes, r.meteredAt, r.busyUntil = 0, now, now+busyWithin
 	}
 	return busy
@@ -84,9 +91,14 @@ func (r *Rota) Done(name string, given, now time.Duration, failed bool) (rests b
 	if s.orders, s.failures = s.orders-1, s.failures+1; !failed {
 		s.failures = 0
 	}
-	if now < s.restUntil || s.failures < failuresMax && now-given < slowAfter {
-		return false
+	switch slow := now-given >= slowAfter; {
+	case given < s.restUntil: // it has had its rest for that
+	case slow || s.failures >= failuresMax:
+		s.rest = min(max(2*s.rest, restMin), restMax)
+		s.restUntil = now + s.rest
+		return true
+	case !failed:
+		s.rest = 0
 	}
-	s.restUntil = now + restTime
-	return true
+	return false
 }
