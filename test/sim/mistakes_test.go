@@ -117,7 +117,7 @@ var mistakes = []mistake{
 	{name: "a woken leader uploads before it reads the head", seed: 1068, edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 20, edits: []edit{
-		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
+		{"replication/replica/decide.go", "through = r.unsealed().Position().Index", ""}}},
 	{name: "a repeat takes a new id", seed: 48, edits: []edit{
 		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
 	{name: "an unknown outcome is called a refusal", seed: 37, edits: []edit{
@@ -141,7 +141,7 @@ var mistakes = []mistake{
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
 		{"base/fair/line.go", "return crowded && ", "return false && "}}},
 	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
-		{"replication/replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
+		{"replication/replica/decide.go", "r.unsealed().Exceeds(&p.Command, r.StepKeys)", "false"}}},
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
 		{"replication/replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
 	{name: "a write that a busy leader hands back loses its place", story: "TestAFollowerOffersItsOldest", edits: []edit{
@@ -433,7 +433,7 @@ var mistakes = []mistake{
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a node without a state looks a write's keys up", story: "TestAWriteForTheLastProcessReaches", edits: []edit{
-		{"replication/replica/prefetch.go", "if r.newest() == nil {", "if false {"}}},
+		{"replication/replica/prefetch.go", "if r.unsealed() == nil {", "if false {"}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/upload/queue.go", "u.copies == 1 && i == 0", "u.copies < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 var (
@@ -66,6 +67,17 @@ func (r *Reader) Finish() error {
 
 // Uvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uvarint() uint64 {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 {
+		r.rest = b[1:]
+		return uint64(b[0])
+	} else if len(b) >= 8 {
+		// The lengths of revisions and times vary, and a loop's last branch would often be mispredicted.
+		if word := binary.LittleEndian.Uint64(b); word&continues != continues {
+			n := bits.TrailingZeros64(^word&continues) + 1
+			r.rest = b[n/8:]
+			return gather(word << (64 - n) >> (64 - n))
+		}
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail("bad varint")
@@ -73,6 +85,16 @@ func (r *Reader) Uvarint() uint64 {
 	}
 	r.rest = r.rest[n:]
 	return v
+}
+
+// continues has the bit of each byte that says that a varint goes on.
+const continues = 0x8080808080808080
+
+// gather joins the low seven bits of each byte.
+func gather(w uint64) uint64 {
+	w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+	w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+	return w&0x000000000fffffff | w&0x0fffffff00000000>>4
 }
 
 // Uint64 reads eight little-endian bytes.

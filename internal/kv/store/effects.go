@@ -114,6 +114,14 @@ func (fx *effects) append(b []byte) []byte {
 }
 
 func decodeEffects(b []byte) (fx effects, err error) {
+	if err = fx.decode(b); err != nil {
+		return effects{}, err
+	}
+	return fx, nil
+}
+
+// decode fills in fx, which is zero.
+func (fx *effects) decode(b []byte) error {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
 		switch tag := r.Byte(); tag {
@@ -147,10 +155,10 @@ func decodeEffects(b []byte) (fx effects, err error) {
 		case tagLimit:
 			fx.limits = append(fx.limits, limit.Read(&r))
 		default:
-			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
+			return fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
 		}
 	}
-	return fx, r.Err()
+	return r.Err()
 }
 
 // applyEffects applies all but the leases. It modifies s, which nobody else has seen yet.

@@ -128,7 +128,12 @@ func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.R
 		next.advance(step, nil)
 		return record
 	}
-	record.Previous = stock.Previous(e)
+	if record.Previous = stock.Previous(e); len(e.Changes) == 1 {
+		if record.Previous[0] = next.replace(&e.Changes[0], stock); record.Previous[0] != nil {
+			next.advance(step, nil)
+			return record
+		}
+	}
 	// The table reports what it replaces in key order. A single change and a range's deletions
 	// are in that order already, so their previous versions need not be looked up.
 	inOrder := strictlyAscending(e.Changes)
@@ -163,8 +168,8 @@ func strictlyAscending(changes []entry.KeyValue) bool {
 
 // advance, like editKeys, modifies s, which nobody else has seen yet.
 func (s *State) advance(e runEntry, growth leaseGrowth) {
-	fx, err := decodeEffects(e.effects)
-	if err != nil {
+	var fx effects
+	if err := fx.decode(e.effects); err != nil {
 		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
 	}
 	if e.Epoch != s.position.Epoch {
@@ -193,10 +198,7 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		if len(replaced) > 0 {
 			replaced[0], replaced = old, replaced[1:]
 		}
-		s.bytes += keyValueBytes(current) - keyValueBytes(old)
-		s.resident += residentBytes(current) - residentBytes(old)
-		s.memory += memoryBytes(current) - memoryBytes(old)
-		s.places += placeBytes(current) - placeBytes(old)
+		s.count(old, current)
 		s.limits = s.limits.Changed(old, current)
 		if len(growth) == 0 && old != nil && old.Lease != 0 && current == nil {
 			growth[old.Lease] = leaseChange{moves: make([]keyMove, 0, len(edits))} // it may be a whole lease's keys
@@ -210,6 +212,32 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		}
 	})
 	s.vacancies.add(vacated, revision)
+}
+
+// count follows a key from one version to the next, of which either may be nil.
+func (s *State) count(old, current *entry.KeyValue) {
+	s.bytes += keyValueBytes(current) - keyValueBytes(old)
+	s.resident += residentBytes(current) - residentBytes(old)
+	s.memory += memoryBytes(current) - memoryBytes(old)
+	s.places += placeBytes(current) - placeBytes(old)
+}
+
+// replace is editKeys for the usual edit, of a key that has no lease before or after. It returns the old version, or nil if the edit is another.
+func (s *State) replace(kv *entry.KeyValue, stock *entry.Stock) (old *entry.KeyValue) {
+	if kv.Version <= 1 || kv.Lease != 0 {
+		return nil
+	}
+	i, old := s.keys.find(kv.Key)
+	if old == nil || old.Lease != 0 {
+		return nil
+	}
+	kv = stock.Unloaded(kv)
+	w := s.keys.versions.write(1, s.keys.slots+1, s.resident)
+	w.set(i, kv)
+	w.done()
+	s.count(old, kv)
+	s.limits = s.limits.Changed(old, kv)
+	return old
 }
 
 // keyValueBytes returns the size of a key and its value.

@@ -2,54 +2,77 @@ package store
 
 import "github.com/cairn-kv/cairn/internal/format/entry"
 
-// blockStatesMax is half of entry.NeighboursMax, since one state in a few hundred outlives its neighbours.
-const blockStatesMax = entry.NeighboursMax / 2
+// seriesMax entries are still in the processor's cache when the last of them has been published.
+const seriesMax = 256
 
-// A Stock is an entry.Stock that has states too. The zero one is ready.
+// A Stock is an entry.Stock that also saves states. The zero one is ready.
 //
-// Consecutive states share a block only while they differ in nothing but their counters. So one that is held
-// for long keeps alive its block, and nothing else that it would not have.
+// Most entries replace one key's version and add a receipt, which changes nothing in a state but some counters. A series
+// of such entries has one state, which is modified in place until it is sealed. The few who want a state from
+// within a series get it by counting backwards: see State.Before and KeySet.Before.
 type Stock struct {
 	entry.Stock
 	// SpareBytes is how much a state may keep alive in versions that have been replaced, which makes writes cheaper.
 	SpareBytes int64
 
-	states []State // the rest of last's block
-	last   *State
-	alike  int // how many states in a row have been like the one before. No block is longer
+	open   *State // or nil
+	length int    // of its series
 }
 
-// Apply is s.Apply, with memory from the stock.
+// Apply is s.Apply, with memory from the stock. If it returns s itself, e has joined the series of s.
+// Until Seal, only Apply's caller may read the result, and must keep no other pointer to it.
 func (k *Stock) Apply(s *State, e *entry.Entry) (*State, entry.Record) {
-	if s != k.last {
-		k.DropStates()
+	before, next := *s, s
+	joins := s == k.open && k.length < seriesMax && len(e.Changes) == 1
+	if !joins {
+		next = new(before)
+		next.keys.versions.spareBytes = k.SpareBytes
 	}
-	if len(k.states) == 0 {
-		k.states = make([]State, max(min(k.alike, blockStatesMax), 1))
+	record := before.applyTo(next, &k.Stock, e)
+	switch onlyCounted := next.hasOnlyCounted(&before, record); {
+	case onlyCounted && joins:
+		k.length++
+	case onlyCounted:
+		k.open, k.length = next, 1
+	case joins:
+		next, *s = new(*s), before
+		fallthrough
+	default:
+		k.Seal()
 	}
-	next := &k.states[0]
-	*next = *s
-	next.keys.versions.spareBytes = k.SpareBytes
-	record := s.applyTo(next, &k.Stock, e)
-	if next.keepsAliveTheSameAs(s) {
-		k.states, k.alike = k.states[1:], k.alike+1
-	} else {
-		if k.alike > 1 {
-			next = new(*next)
-			k.states[0] = State{}
-		}
-		k.DropStates()
-	}
-	k.last = next
 	return next, record
 }
 
-// DropStates lets go of the last state that Apply returned.
-func (k *Stock) DropStates() { k.states, k.last, k.alike = nil, nil, 0 }
+// Seal makes every state that Apply has returned immutable.
+func (k *Stock) Seal() { k.open = nil }
 
-func (s *State) keepsAliveTheSameAs(t *State) bool {
+// hasOnlyCounted reports whether Before would make t of s, which r has made of t.
+func (s *State) hasOnlyCounted(t *State, r entry.Record) bool {
 	a, b := &s.requests, &t.requests
-	return s.keys.versions.generation == t.keys.versions.generation && s.keys.order == t.keys.order &&
-		s.leases == t.leases && s.policy == t.policy && s.tokens == t.tokens && s.limits.Set() == t.limits.Set() &&
-		a.floor == b.floor && a.open.segment == b.open.segment && a.budgets == b.budgets
+	return len(r.Changes) == 1 && r.Previous[0] != nil && !r.Changes[0].Deleted() &&
+		s.keys.versions.generation == t.keys.versions.generation && s.keys.versions.writes == t.keys.versions.writes+1 &&
+		a.open.segment == b.open.segment && a.count == b.count+1 && a.floor == b.floor && a.budgets == b.budgets &&
+		s.position.Epoch == t.position.Epoch && s.compacted == t.compacted && s.source == t.source &&
+		s.leases == t.leases && s.policy == t.policy && s.tokens == t.tokens && s.limits == t.limits
+}
+
+// Before returns the state after the first n records of a series, given all of them. s is the state after the last, and n is not 0.
+func (s *State) Before(series []entry.Record, n int) *State {
+	past, last, undone := *s, series[n-1], len(series)-n
+	past.position, past.stamp = last.Position, last.WithoutTiming()
+	past.keys.versions.writes -= uint64(undone)
+	for _, r := range series[n:] {
+		past.count(&r.Changes[0], r.Previous[0])
+	}
+	receipts := &past.requests
+	receipts.count, receipts.open.to, receipts.changedAt = receipts.count-undone, receipts.open.to-int32(undone), last.Clock
+	receipts.open.lastRevision = receipts.open.at(int(receipts.open.to) - 1).revision
+	return &past
+}
+
+// Before returns the keys as they were so many revisions earlier, within one series.
+func (k KeySet) Before(revisions int) KeySet {
+	k.revision -= int64(revisions)
+	k.keys.versions.writes -= uint64(revisions)
+	return k
 }

@@ -162,18 +162,21 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 	switch p := req.Proposal; {
 	case p == nil:
 		r.answer(from, req, store.Result{}, false)
-	case p.Command.Kind == store.KindTxn && r.LastRevisions.Contains(r.newest().Revision()):
+	case p.Command.Kind == store.KindTxn && r.LastRevisions.Contains(r.unsealed().Revision()):
 		r.turnAway(a)
-	case a.ranges == store.RangesUnknown && r.newest().Exceeds(&p.Command, r.StepKeys):
+	case a.ranges == store.RangesUnknown && r.unsealed().Exceeds(&p.Command, r.StepKeys):
 		r.decideBeside(a, loaded)
 	case p.Command.Kind == store.KindImport:
 		r.decideImport(a)
 	default:
 		r.operands.Loaded, r.operands.Ranges, a.ranges = loaded, a.ranges, store.RangesUnknown
-		now := r.stamp()
-		verdict, body := r.deadlines.Decide(r.newest(), r.committed, r.Quota, &r.operands, *p, now)
+		now, newest := r.stamp(), r.unsealed()
+		if p.Command.Kind != store.KindTxn {
+			newest = r.newest()
+		}
+		verdict, body := r.deadlines.Decide(newest, r.committed, r.Quota, &r.operands, *p, now)
 		if body != nil {
-			r.ProposeEntry(r.stock.Next(r.newest().Position(), route.Epoch, now, body, r.Salt))
+			r.ProposeEntry(r.stock.Next(newest.Position(), route.Epoch, now, body, r.Salt))
 		}
 		needed := r.operands.Needed
 		r.operands.Reset()
@@ -196,7 +199,7 @@ func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, l
 			return
 		}
 		// Even a compare that fails has read entries that may never commit.
-		through = r.newest().Position().Index
+		through = r.unsealed().Position().Index
 	}
 	asker := from
 	if req.Diskless {

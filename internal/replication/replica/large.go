@@ -20,7 +20,7 @@ import (
 type largeWork struct {
 	computing bool
 	deferred  []arrival // renewals of key leases, which are decided as soon as it ends
-	prepared  staged    // what the next Stage would make, if it is of this entry
+	prepared  applied   // what the next Stage would make, if it is of this entry
 }
 
 // compute runs work on the newest state beside the steps. It tells done whether
@@ -45,7 +45,7 @@ func (r *Replica) compute(work func(base *store.State), done func(current bool))
 // tells done whether what build saw still holds. If not, nothing was appended.
 func (r *Replica) proposeLarge(build func(*store.State, entry.Stamp) *entry.Body, done func(holds bool)) {
 	epoch, stamp := r.Route().Epoch, r.stamp()
-	var next staged
+	var next applied
 	r.compute(func(base *store.State) {
 		if body := build(base, stamp); body != nil {
 			next = stageLarge(base, r.Salt.Next(base.Position(), epoch, stamp, *body))
@@ -67,7 +67,7 @@ func (r *Replica) decideLarge(a arrival, loaded []*entry.KeyValue) {
 		verdict store.Result
 		logged  bool
 	)
-	proposal, quota, entries := *a.Proposal, r.Quota, slices.Clone(r.staged)
+	proposal, quota, entries := *a.Proposal, r.Quota, slices.Clone(r.staged.records)
 	operands := store.Operands{Loaded: loaded, Find: func(id entry.ValueID) ([]byte, bool) { return r.findIn(entries, id) }}
 	r.proposeLarge(func(s *store.State, now entry.Stamp) (body *entry.Body) {
 		verdict, body = s.DecideWithin(quota, &operands, proposal, now)
@@ -85,12 +85,18 @@ func (r *Replica) decideLarge(a arrival, loaded []*entry.KeyValue) {
 	})
 }
 
-func stageLarge(base *store.State, e *entry.Entry) staged {
-	state, record := base.Apply(e)
-	return staged{state, record.Weighed()}
+// applied is an entry's record, and the state after it.
+type applied struct {
+	state  *store.State
+	record entry.Record
 }
 
-func (s staged) isOf(e *entry.Entry) bool { return s.state != nil && s.state.Position() == e.Position }
+func stageLarge(base *store.State, e *entry.Entry) applied {
+	state, record := base.Apply(e)
+	return applied{state, record.Weighed()}
+}
+
+func (s applied) isOf(e *entry.Entry) bool { return s.state != nil && s.state.Position() == e.Position }
 
 func (a *app) Prepare(e *entry.Entry) (ready bool) {
 	r := (*Replica)(a)
@@ -98,7 +104,7 @@ func (a *app) Prepare(e *entry.Entry) (ready bool) {
 		return true
 	}
 	if !r.computing {
-		var next staged
+		var next applied
 		r.compute(func(base *store.State) { next = stageLarge(base, e) }, func(current bool) {
 			if current {
 				r.prepared = next

@@ -97,10 +97,10 @@ func (a arrival) parkedID() parkedID {
 }
 
 // findIn returns a value that one of these entries or a published one wrote, if that is in memory.
-func (r *Replica) findIn(entries []staged, id entry.ValueID) ([]byte, bool) {
-	i := sort.Search(len(entries), func(i int) bool { return entries[i].record.Revision >= id.Revision })
+func (r *Replica) findIn(entries []entry.Record, id entry.ValueID) ([]byte, bool) {
+	i := sort.Search(len(entries), func(i int) bool { return entries[i].Revision >= id.Revision })
 	if i < len(entries) {
-		if value, found := entries[i].record.Value(id); found {
+		if value, found := entries[i].Value(id); found {
 			return value, true
 		}
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"iter"
 	"runtime"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -14,14 +13,14 @@ const prefetchWrites = 32
 // prefetchRun has the keys of writes brought into the cache. A node that has just started has no
 // state, yet may get writes that were meant for its last process.
 func (r *Replica) prefetchRun(run []arrival) {
-	if r.newest() == nil {
+	if r.unsealed() == nil {
 		return
 	}
 	proposals := make([]*store.Proposal, 0, prefetchWrites)
 	for i := range run {
 		proposals = append(proposals, run[i].Proposal)
 	}
-	prefetcher := r.newest().Prefetcher()
+	prefetcher := r.unsealed().Prefetcher()
 	prefetcher.Proposals(proposals)
 	prefetcher.Flush()
 }
@@ -35,34 +34,20 @@ func (r *Replica) prefetchArriving(e *entry.Entry) {
 	rest := r.arriving[min(e.Index-r.arriving[0].Index, entry.Index(len(r.arriving))):]
 	n := min(len(rest), prefetchWrites)
 	r.arriving = rest[n:]
-	prefetcher := r.newest().Prefetcher()
+	prefetcher := r.unsealed().Prefetcher()
 	prefetcher.Entries(rest[:n])
 	prefetcher.Flush()
 }
 
-// prefetched yields what is staged, and prefetches as it goes.
-func prefetched(all []staged) iter.Seq2[*store.State, entry.Record] {
-	return func(yield func(*store.State, entry.Record) bool) {
-		for i, s := range all {
-			if i%prefetchWrites == 0 {
-				prefetchStaged(all[i:min(i+prefetchWrites, len(all))])
-			}
-			if !yield(s.state, s.record) {
-				return
-			}
-		}
-	}
-}
-
-// prefetchStaged does the same for what publishing reads. It was staged a round trip ago, often on another core.
-func prefetchStaged(batch []staged) {
+// prefetchRecords does the same for what publishing reads. They were staged a round trip ago, often on another core.
+func prefetchRecords(records []entry.Record) {
 	var sum int64
-	for i := range batch {
-		s := &batch[i]
-		sum += s.state.Revision() + s.record.Revision + int64(len(s.record.Effects)+len(s.record.Bytes()))
+	for i := range records {
+		record := &records[i]
+		sum += record.Revision + int64(len(record.Effects)+len(record.Bytes()))
 	}
-	for i := range batch {
-		if record := &batch[i].record; len(record.Effects) > 0 && len(record.Previous) > 0 {
+	for i := range records {
+		if record := &records[i]; len(record.Effects) > 0 && len(record.Previous) > 0 {
 			sum += int64(record.Effects[0]+record.Effects[len(record.Effects)-1]) + record.Changes[0].Lease
 			if previous := record.Previous[0]; previous != nil {
 				sum += int64(len(previous.Key)) + previous.Lease

@@ -142,8 +142,8 @@ func (a *app) adopt(state *store.State) entry.Position {
 	if a.committed == nil || state.Position().Index > a.committed.Position().Index {
 		a.committed, a.published = state, false
 	}
-	a.staged, a.prepared = nil, staged{}
-	a.stock.DropStates()
+	a.staged, a.prepared = stagedLog{}, applied{}
+	a.stock.Seal()
 	return a.committed.Position()
 }
 

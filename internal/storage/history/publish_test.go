@@ -36,7 +36,7 @@ func TestABatchShowsNoStateBeforeItsRecordsAndWakesTheFollower(t *testing.T) {
 	first := state.Revision() + 1 // since the last jump
 	for range 200 {
 		before := state.Revision()
-		h.PublishAll(func(yield func(*store.State, entry.Record) bool) {
+		h.PublishAll(func(yield func(*store.State, []entry.Record) bool) {
 			for range random.IntN(1 << random.IntN(10)) {
 				var body entry.Body
 				switch n := random.IntN(300); {
@@ -48,7 +48,7 @@ func TestABatchShowsNoStateBeforeItsRecordsAndWakesTheFollower(t *testing.T) {
 				}
 				var record entry.Record
 				state, record = state.Apply(entry.Next(state.Position(), 1, entry.Stamp{}, body))
-				yield(state, record)
+				yield(state, []entry.Record{record})
 			}
 		})
 		if h.Current() != state {

@@ -35,15 +35,20 @@ type page struct {
 	after   store.KeySet // what the last record led to
 }
 
-// add appends a record that has changes, and the state that it led to.
+// add appends a record that has changes, given the state after its series.
 func (r *recent) add(record entry.Record, after *store.State, weight, budget int64) {
-	if n := len(r.pages); n == 0 || len(r.pages[n-1].records) == pageRecordsMax || r.pages[n-1].bytes > budget/pagesMin {
+	if n := len(r.pages); n == 0 || r.pages[n-1].isFull(budget) {
 		r.pages = append(r.pages, &page{records: make([]entry.Record, 0, pageRecordsMax)})
 	}
 	p := r.pages[len(r.pages)-1]
-	p.records, p.after = append(p.records, record), after.KeySet()
-	p.bytes += weight
-	r.bytes += weight
+	p.records, p.bytes, r.bytes = append(p.records, record), p.bytes+weight, r.bytes+weight
+	if later := int(after.Revision() - record.Revision); later == 0 || p.isFull(budget) {
+		p.after = after.KeySet().Before(later)
+	}
+}
+
+func (p *page) isFull(budget int64) bool {
+	return len(p.records) == pageRecordsMax || p.bytes > budget/pagesMin
 }
 
 // trim drops the oldest pages while over budget, but none past flushed. It tells dropped of each.
@@ -113,32 +118,35 @@ type newestStates struct {
 	bytes  int64
 }
 
-// sizedKeys come with the weight of the record that led to them.
+// sizedKeys are those after a series of so many records, and come with its weight.
 type sizedKeys struct {
 	store.KeySet
-	bytes int64
+	records int
+	bytes   int64
 }
 
-// add appends the next revision's keys. Those before them always stay.
-func (n *newestStates) add(state *store.State, weight, budget int64) {
-	n.states.Push(sizedKeys{state.KeySet(), weight})
+// add appends the keys after the next series. Those before it always stay.
+func (n *newestStates) add(keys store.KeySet, records int, weight, budget int64) {
+	n.states.Push(sizedKeys{keys, records, weight})
 	n.bytes += weight
-	for n.states.Len() > statesMax || n.bytes > budget && n.states.Len() > 2 {
+	for n.states.Len() > 2 && (keys.Revision()-n.oldest().Revision() >= statesMax || n.bytes > budget) {
 		n.dropOldest()
 	}
 }
-
-func (n *newestStates) oldest() *sizedKeys { return n.states.At(0) }
 
 func (n *newestStates) dropOldest() {
 	n.bytes -= n.oldest().bytes
 	n.states.DropFront(1)
 }
 
+func (n *newestStates) oldest() *sizedKeys { return n.states.At(0) }
+
 // at returns the keys at revision, or nil.
 func (n *newestStates) at(revision int64) *store.State {
-	if i := revision - n.oldest().Revision(); i >= 0 && i < int64(n.states.Len()) {
-		return n.states.At(int(i)).State()
+	if i := sort.Search(n.states.Len(), func(i int) bool { return n.states.At(i).Revision() >= revision }); i < n.states.Len() {
+		if s := n.states.At(i); s.Revision()-revision < int64(s.records) {
+			return s.Before(int(s.Revision() - revision)).State()
+		}
 	}
 	return nil
 }
