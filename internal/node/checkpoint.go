@@ -73,7 +73,11 @@ func (m checkpointed) SpareBytes() int64 {
 // KeepValues finds nearly all of them in the cache already, unless the last process was killed or this one is restoring.
 func (m checkpointed) KeepValues(entries []*entry.Entry) {
 	<-m.values.Opened()
+	first, last := m.history.Copied()
 	for _, e := range entries {
+		if first <= e.Revision && e.Revision <= last {
+			continue
+		}
 		for i := range e.Changes {
 			if kv := &e.Changes[i]; kv.Value.Large() {
 				m.values.Fill(kv.ValueID(), kv.Value.Stored())

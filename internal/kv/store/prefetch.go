@@ -61,7 +61,7 @@ func warmRequests(batch []*Proposal) {
 	whole := 0
 	for _, p := range batch {
 		if p.Command.IsFolded() {
-			sum += warmBytes(p.Command.encoded)
+			sum += entry.WarmBytes(p.Command.encoded)
 		} else {
 			txns[whole], whole = p.Command.Txn, whole+1
 		}
@@ -91,19 +91,9 @@ func warmRequests(batch []*Proposal) {
 		}
 	}
 	for i, put := range puts[:len(batch)] {
-		sum += warmBytes(put.GetValue()) + byte(compares[i].GetModRevision()) + byte(len(compares[i].GetRangeEnd()))
+		sum += entry.WarmBytes(put.GetValue()) + byte(compares[i].GetModRevision()) + byte(len(compares[i].GetRangeEnd()))
 	}
 	runtime.KeepAlive(sum)
-}
-
-// warmBytes reads the first cache lines of b. The processor finds the rest of a long one by itself.
-func warmBytes(b []byte) (sum byte) {
-	const bytesMax = 1 << 10
-	b = b[:min(len(b), bytesMax)]
-	for at := 0; at < len(b); at += lineBytes {
-		sum += b[at] + b[min(at+lineBytes, len(b))-1] // b need not start where a line does
-	}
-	return sum
 }
 
 // txn adds the first keys that a transaction compares or puts. The cache would not hold those of many large ones.
@@ -124,17 +114,7 @@ const prefetchTxnKeysMax = 128
 
 // Entries adds what applying them will need.
 func (f *Prefetcher) Entries(entries []*entry.Entry) {
-	var sum byte
-	for _, e := range entries {
-		sum += byte(len(e.Bytes()) + len(e.Effects))
-		if len(e.Changes) > 0 {
-			sum += byte(len(e.Changes[0].Key)) + byte(e.Changes[0].Lease)
-		}
-	}
-	for _, e := range entries {
-		sum += warmBytes(e.Bytes())
-	}
-	runtime.KeepAlive(sum)
+	entry.Warm(entries)
 	for _, e := range entries {
 		f.entry(e)
 	}

@@ -41,18 +41,10 @@ func (r *Replica) prefetchArriving(e *entry.Entry) {
 
 // prefetchRecords does the same for what publishing reads. They were staged a round trip ago, often on another core.
 func prefetchRecords(records []entry.Record) {
-	var sum int64
+	entry.WarmRecords(records)
+	var sum byte
 	for i := range records {
-		record := &records[i]
-		sum += record.Revision + int64(len(record.Effects)+len(record.Bytes()))
-	}
-	for i := range records {
-		if record := &records[i]; len(record.Effects) > 0 && len(record.Previous) > 0 {
-			sum += int64(record.Effects[0]+record.Effects[len(record.Effects)-1]) + record.Changes[0].Lease
-			if previous := record.Previous[0]; previous != nil {
-				sum += int64(len(previous.Key)) + previous.Lease
-			}
-		}
+		sum += entry.WarmBytes(records[i].Effects)
 	}
 	runtime.KeepAlive(sum)
 }

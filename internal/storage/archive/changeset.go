@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -20,6 +21,7 @@ type ChangeSet struct {
 	// Each of words ends with a place in changes. While they are sorted, the rest is a piece of that key.
 	words     []uint64
 	placeBits int
+	spare     []uint64
 }
 
 type keyedChange struct {
@@ -29,7 +31,10 @@ type keyedChange struct {
 
 // Add adds the changes of records that follow those it has.
 func (s *ChangeSet) Add(records []entry.Record) {
-	for _, r := range records {
+	for n, r := range records {
+		if n%warmedKeys == 0 {
+			warmKeys(records[n:min(n+warmedKeys, len(records))])
+		}
 		keyBytes := 0 // to grow by steps would make five times as much garbage, for a large deletion
 		for i := range r.Changes {
 			keyBytes += len(r.Changes[i].Key)
@@ -43,9 +48,22 @@ func (s *ChangeSet) Add(records []entry.Record) {
 	}
 }
 
+func warmKeys(records []entry.Record) {
+	var sum byte
+	for _, r := range records {
+		sum += byte(len(r.Changes))
+	}
+	for _, r := range records {
+		if len(r.Changes) > 0 {
+			sum += entry.WarmBytes(r.Changes[0].Key)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // Bytes returns about how much memory the changes take.
 func (s *ChangeSet) Bytes() int64 {
-	const changeBytes = 40
+	const changeBytes = 48
 	return int64(len(s.keys) + len(s.changes)*changeBytes)
 }
 
@@ -62,6 +80,9 @@ func (s *ChangeSet) ByKey() iter.Seq2[[]byte, []Change] {
 	return func(yield func([]byte, []Change) bool) {
 		var changes []Change
 		for i, w := range s.words {
+			if i%warmedKeys == 0 {
+				s.warm(s.words[i:min(i+warmedKeys+1, len(s.words))])
+			}
 			changes = append(changes, s.changes[s.place(w)].Change)
 			if i < len(s.words)-1 && bytes.Equal(s.key(w), s.key(s.words[i+1])) {
 				continue
@@ -72,6 +93,23 @@ func (s *ChangeSet) ByKey() iter.Seq2[[]byte, []Change] {
 			changes = changes[:0]
 		}
 	}
+}
+
+// warmedKeys is about as many reads of memory as a processor has under way at once.
+const warmedKeys = 32
+
+// warm reads a few keys, so that the waits for them overlap.
+func (s *ChangeSet) warm(words []uint64) {
+	var sum byte
+	for _, w := range words {
+		sum += byte(s.changes[s.place(w)].end)
+	}
+	for _, w := range words {
+		if key := s.key(w); len(key) > 0 {
+			sum += key[0] + key[len(key)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (s *ChangeSet) place(word uint64) uint64 { return word & (1<<s.placeBits - 1) }
@@ -98,8 +136,11 @@ func (s *ChangeSet) sort(words []uint64, depth int) {
 		})
 		return
 	}
-	shared := s.key(words[0])[depth:]
-	for _, w := range words {
+	shared, isScattered := s.key(words[0])[depth:], len(words) < len(s.words)
+	for i, w := range words {
+		if i%warmedKeys == 0 && isScattered {
+			s.warm(words[i:min(i+warmedKeys, len(words))])
+		}
 		if key := s.key(w)[depth:]; !bytes.HasPrefix(key, shared) {
 			shared = shared[:chunk.SharedBytes(key, shared)]
 		}
@@ -111,7 +152,7 @@ func (s *ChangeSet) sort(words []uint64, depth int) {
 		length := copy(piece[:width], s.key(w)[depth:])
 		words[i] = binary.BigEndian.Uint64(piece[:]) | uint64(length)<<s.placeBits | s.place(w)
 	}
-	slices.Sort(words)
+	s.sortPieces(words)
 	for len(words) > 0 {
 		piece, tied := words[0]>>s.placeBits, 1
 		for tied < len(words) && words[tied]>>s.placeBits == piece {
@@ -122,4 +163,38 @@ func (s *ChangeSet) sort(words []uint64, depth int) {
 		}
 		words = words[tied:]
 	}
+}
+
+// countedWordsMin are quicker to sort by counting than by comparing.
+const countedWordsMin = 96
+
+// sortPieces sorts words that are in the order of their places. It takes a pass for each byte in which they differ, the last first.
+func (s *ChangeSet) sortPieces(words []uint64) {
+	if len(words) < countedWordsMin {
+		slices.Sort(words)
+		return
+	}
+	var differing uint64
+	for _, w := range words {
+		differing |= w ^ words[0]
+	}
+	s.spare = slices.Grow(s.spare[:0], len(words))
+	from, to := words, s.spare[:len(words)]
+	for differing &^= 1<<s.placeBits - 1; differing != 0; from, to = to, from {
+		shift := bits.TrailingZeros64(differing)
+		differing &^= 0xff << shift
+		var starts [256]int
+		for _, w := range from {
+			starts[byte(w>>shift)]++
+		}
+		start := 0
+		for i, count := range starts {
+			starts[i], start = start, start+count
+		}
+		for _, w := range from {
+			to[starts[byte(w>>shift)]] = w
+			starts[byte(w>>shift)]++
+		}
+	}
+	copy(words, from)
 }

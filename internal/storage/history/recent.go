@@ -65,12 +65,19 @@ func (r *recent) trim(budget, flushed int64, dropped func(records []entry.Record
 // since returns the records from revision to the end of its page, and the keys
 // after them. It returns none if revision is not held.
 func (r *recent) since(revision int64) ([]entry.Record, store.KeySet) {
-	i := sort.Search(len(r.pages), func(i int) bool { return r.pages[i].after.Revision() >= revision })
-	if i == len(r.pages) || revision < r.from {
+	if revision < r.from {
+		return nil, store.KeySet{}
+	}
+	reaches := func(i int) bool { return r.pages[i].after.Revision() >= revision }
+	i := int(min((revision-r.from)/pageRecordsMax, int64(len(r.pages)))) // it is there if all pages are full, and never earlier
+	if i < len(r.pages) && !reaches(i) {
+		i = sort.Search(len(r.pages), reaches)
+	}
+	if i == len(r.pages) {
 		return nil, store.KeySet{}
 	}
 	p := r.pages[i]
-	return p.records[revision-p.records[0].Revision : len(p.records) : len(p.records)], p.after
+	return p.records[len(p.records)-1-int(p.after.Revision()-revision) : len(p.records) : len(p.records)], p.after
 }
 
 // recordBytes estimates the memory that a record keeps alive. It errs on the high side: of

@@ -191,9 +191,12 @@ func (h *History) LoadInParallel(ctx context.Context, kvs []*entry.KeyValue, buf
 // memory of *buffer, which it grows to fit.
 func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, buffer *[]byte) []entry.Record {
 	records = slices.Clone(records)
-	var previous []*entry.KeyValue
-	for _, r := range records {
-		if r.StoresPrevious() {
+	previous, stores := make([]*entry.KeyValue, 0, len(records)), make([]bool, len(records))
+	for i, r := range records {
+		if i%warmedValues == 0 {
+			entry.WarmRecords(records[i:min(i+warmedValues, len(records))])
+		}
+		if stores[i] = r.StoresPrevious(); stores[i] {
 			previous = append(previous, r.Previous...)
 		}
 	}
@@ -202,7 +205,10 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 		if !kv.NeedsLoading() || kv.ModRevision < records[0].Revision {
 			continue
 		}
-		writer := sort.Search(len(records), func(i int) bool { return records[i].Revision >= kv.ModRevision })
+		writer := int(min(kv.ModRevision-records[0].Revision, int64(len(records)-1))) // if each record has a revision of its own
+		if records[writer].Revision != kv.ModRevision || len(records[writer].Changes) == 0 {
+			writer = sort.Search(len(records), func(i int) bool { return records[i].Revision >= kv.ModRevision })
+		}
 		if value, found := records[writer].Value(kv.ValueID()); found {
 			previous[i] = kv.WithValue(value)
 		}
@@ -212,7 +218,7 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 	*buffer = slices.Grow((*buffer)[:0], int(store.UnloadedBytes(previous)))
 	h.loadLocal(ctx, previous, *buffer)
 	for i, r := range records {
-		if r.StoresPrevious() {
+		if stores[i] {
 			records[i].Previous, previous = previous[:len(r.Previous)], previous[len(r.Previous):]
 		}
 	}
@@ -243,6 +249,9 @@ func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte, load func(*en
 	buffer = buffer[:cap(buffer)]
 	var sinceYield int
 	for i, kv := range kvs {
+		if i%warmedValues == 0 && len(kvs) > 1 {
+			h.warmValues(kvs[i:min(i+warmedValues, len(kvs))])
+		}
 		if !kv.NeedsLoading() {
 			continue
 		}
@@ -257,6 +266,36 @@ func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte, load func(*en
 		buffer, sinceYield = buffer[n:], sinceYield+kv.Value.Len()
 	}
 	return missing
+}
+
+// warmedValues is about as many reads of memory as a processor has under way at once.
+const warmedValues = 32
+
+// warmValues brings into the processor's cache what looking for a few values will read. Their waits then overlap.
+func (h *History) warmValues(kvs []*entry.KeyValue) {
+	ids, writers := make([]entry.ValueID, 0, warmedValues), make([]*entry.Record, 0, warmedValues)
+	for _, kv := range kvs {
+		if kv.NeedsLoading() {
+			ids = append(ids, kv.ValueID())
+		}
+	}
+	if forgotten := h.forgottenBefore.Load(); slices.ContainsFunc(ids, func(id entry.ValueID) bool { return id.Revision >= forgotten }) {
+		h.mu.Lock()
+		ids = slices.DeleteFunc(ids, func(id entry.ValueID) bool {
+			records, _ := h.recent.since(id.Revision)
+			if len(records) > 0 {
+				writers = append(writers, &records[0])
+			}
+			return len(records) > 0
+		})
+		h.mu.Unlock()
+	}
+	entries := make([]*entry.Entry, 0, warmedValues)
+	for _, r := range writers {
+		entries = append(entries, r.Entry)
+	}
+	entry.Warm(entries)
+	h.options.Values.Warm(ids)
 }
 
 // loadFromDisk reads several values at a time. A read of a file cannot be canceled, so

@@ -73,9 +73,11 @@ const touchedKeys = 32
 // touch makes the next lookups of a few keys quicker.
 func (x *index) touch(keys []key) {
 	for _, k := range keys {
-		x.shards[k[0]].slots.touch(k)
+		x.touchOne(k)
 	}
 }
+
+func (x *index) touchOne(k key) { x.shards[k[0]].slots.touch(k) }
 
 func (x *index) lock(k key) *shard {
 	s := &x.shards[k[0]]

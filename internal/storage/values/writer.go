@@ -138,9 +138,10 @@ func (w *writer) addFromMemory(keys []key) bool {
 	return w.flush()
 }
 
+// add takes a record that moves, or a new one from nowhere.
 func (w *writer) add(k key, from location, record []byte) bool {
 	start := len(w.records)
-	if w.records = append(w.records, record...); from.segment == inMemory {
+	if w.records = append(w.records, record...); from.segment == inMemory || from == nowhere {
 		w.records = w.cache.options.Key.Encrypt(w.records, start, nil)
 	}
 	w.sources, w.lengths = append(w.sources, keyLocation{k, from}), append(w.lengths, uint32(len(w.records)-start))
@@ -192,6 +193,11 @@ func (w *writer) write() (err error) {
 	}
 	s.written.Add(int64(len(w.records)))
 	for i, source := range w.sources {
+		if i%touchedKeys == 0 {
+			for _, next := range w.sources[i:min(i+touchedKeys, len(w.sources))] {
+				w.cache.index.touchOne(next.key)
+			}
+		}
 		k, to := readListing(listings[i*listingBytes:], s.number)
 		w.cache.index.set(k, source.place, to)
 	}

@@ -1,0 +1,59 @@
+package entry
+
+import "runtime"
+
+// Whoever goes through many entries finds few of them in the processor's cache, and waits for each in turn: for the
+// entry, for its change, for its bytes. These functions read a few dozen a level at a time, so that those waits overlap.
+// They change no answer.
+
+// lineBytes is what a processor fetches at a time.
+const lineBytes = 64
+
+// Warm reads the entries and their encodings.
+func Warm(entries []*Entry) {
+	var sum byte
+	for _, e := range entries {
+		sum += e.touch()
+	}
+	for _, e := range entries {
+		sum += WarmBytes(e.encoded) + e.touchChange()
+	}
+	runtime.KeepAlive(sum)
+}
+
+// WarmRecords reads the records' entries, their first changes and what those replaced, but not their encodings.
+func WarmRecords(records []Record) {
+	var sum byte
+	for i := range records {
+		sum += records[i].touch()
+	}
+	for i := range records {
+		if r := &records[i]; len(r.Previous) > 0 {
+			if sum += r.touchChange(); r.Previous[0] != nil {
+				sum += byte(len(r.Previous[0].Key)) + byte(r.Previous[0].Lease)
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (e *Entry) touch() byte { return byte(int(e.Revision) + len(e.Changes) + len(e.encoded)) }
+
+func (e *Entry) touchChange() byte {
+	if len(e.Changes) == 0 {
+		return 0
+	}
+	return byte(len(e.Changes[0].Key)) + byte(e.Changes[0].Lease)
+}
+
+// WarmBytes reads the first cache lines of b. The processor finds the rest of a long one by itself. The caller must keep the result alive.
+func WarmBytes(b []byte) (sum byte) {
+	const bytesMax = 1 << 10
+	if b = b[:min(len(b), bytesMax)]; len(b) > 0 {
+		sum = b[len(b)-1] // b need not start where a line does
+	}
+	for at := 0; at < len(b); at += lineBytes {
+		sum += b[at]
+	}
+	return sum
+}
