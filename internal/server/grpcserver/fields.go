@@ -15,6 +15,7 @@ const (
 	anyField = 0x82
 	// fieldsKeptMax bounds the memory that a connection keeps for the next headers.
 	fieldsKeptMax = 32
+	validBytesMax = 64
 )
 
 // A fieldDecoder turns blocks of headers into fields. The framer could, but it makes
@@ -22,6 +23,7 @@ const (
 type fieldDecoder struct {
 	hpack    *hpack.Decoder
 	bytesMax int
+	valid    [8]string
 
 	// These are of the block that is being decoded.
 	frame      http2.MetaHeadersFrame
@@ -58,12 +60,25 @@ func (d *fieldDecoder) forget() {
 
 func (d *fieldDecoder) add(f hpack.HeaderField) {
 	d.bytes += int(f.Size())
-	d.malformed = !d.noteName(f.Name) || !httpguts.ValidHeaderFieldValue(f.Value)
+	d.malformed = !d.noteName(f.Name) || !d.isValid(f.Value)
 	if d.frame.Truncated = d.bytes > d.bytesMax; d.malformed || d.frame.Truncated {
 		d.hpack.SetEmitEnabled(false)
 		return
 	}
 	d.frame.Fields = append(d.frame.Fields, f)
+}
+
+// isValid checks a value, unless the last block had the same in that place. One from HPACK's table is even the same string.
+func (d *fieldDecoder) isValid(value string) bool {
+	i := len(d.frame.Fields)
+	if i < len(d.valid) && d.valid[i] == value {
+		return true
+	}
+	valid := httpguts.ValidHeaderFieldValue(value)
+	if valid && i < len(d.valid) && len(value) <= validBytesMax {
+		d.valid[i] = value
+	}
+	return valid
 }
 
 // noteName reports whether HTTP/2 allows a request to have that name next.
@@ -80,6 +95,9 @@ func (d *fieldDecoder) noteName(name string) bool {
 		bit = 8
 	case ":protocol":
 		bit = 16
+	case "content-type", "te", "user-agent", "grpc-timeout", "grpc-accept-encoding": // which need no check
+		d.pseudoSeen = math.MaxUint8
+		return true
 	default:
 		d.pseudoSeen = math.MaxUint8
 		return httpguts.ValidHeaderFieldName(name) && strings.ToLower(name) == name

@@ -25,6 +25,10 @@ const (
 
 	// A base is due once the trail has about one part in trailShare of its work. A restart then replays for no longer than it loads.
 	trailShare = 6
+	// At the highest rates that would be each second, and cost more than the trail. So a base that is younger than
+	// youngBaseAge may have youngBaseFactor times as long a trail.
+	youngBaseAge    = 10 * time.Second
+	youngBaseFactor = 4
 	// summaryBytesPerWork makes long keys and large effects count in a trail.
 	summaryBytesPerWork = 256
 	// baseBytesPerWork counts the bytes that a base puts on the disk, so that one of many small values is written less often.
@@ -136,7 +140,7 @@ func (k *Keeper) step(now time.Time, n Node) error {
 	}
 	state := n.State()
 	k.tidy(now, n.Flushed(), state != nil)
-	if k.draft == nil && state != nil && state.Position().Index >= held.start && !now.Before(k.baseAt) && k.baseDue(n.Flushed()) {
+	if k.draft == nil && state != nil && state.Position().Index >= held.start && !now.Before(k.baseAt) && k.baseDue(n.Flushed(), now) {
 		k.draft = &draft{began: now, position: state.Position(), meta: state.AppendMeta(nil), keys: archive.AllKeys(state)}
 	}
 	return k.extendDraft(now, n)
@@ -187,9 +191,16 @@ func (k *Keeper) extendTrail(n Node, held stretch) error {
 }
 
 // baseDue reports whether the line lacks a base, or has so long a trail that a new one would pay.
-func (k *Keeper) baseDue(flushed entry.Index) bool {
+func (k *Keeper) baseDue(flushed entry.Index, now time.Time) bool {
 	base, found := newestBase(k.known(), math.MaxUint64)
-	return !found || base.line != k.line || base.at <= flushed && k.trailWork(base) >= k.workDue(base)
+	if !found || base.line != k.line {
+		return true
+	}
+	due := k.workDue(base)
+	if now.Before(k.baseAt.Add(youngBaseAge)) {
+		due *= youngBaseFactor
+	}
+	return base.at <= flushed && k.trailWork(base) >= due
 }
 
 func (k *Keeper) trailWork(base file) (work int64) {
