@@ -161,6 +161,7 @@ func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
 	p.records, p.added, p.compacted, p.count, p.bytes, p.oversize = records, g.added, compacted, 0, 0, false
 	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax, gaps: p.loader.gaps}
 	for n, record := range records {
+		entry.WarmKeysAt(records, n)
 		debts := len(p.debts)
 		if !g.matchRecord(p, record) {
 			clear(p.debts[debts:])

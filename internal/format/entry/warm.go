@@ -37,6 +37,28 @@ func WarmRecords(records []Record) {
 	runtime.KeepAlive(sum)
 }
 
+// WarmKeysAt is for a loop over records to call at each. Now and then it reads the first keys of the next few.
+func WarmKeysAt(records []Record, i int) {
+	const together = 32
+	if i%together != 0 || i+1 == len(records) {
+		return
+	}
+	var sum byte
+	records = records[i:min(i+together, len(records))]
+	for _, r := range records {
+		sum += r.touch()
+	}
+	for _, r := range records {
+		sum += r.touchChange()
+	}
+	for _, r := range records {
+		if len(r.Changes) > 0 {
+			sum += WarmBytes(r.Changes[0].Key)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 func (e *Entry) touch() byte { return byte(int(e.Revision) + len(e.Changes) + len(e.encoded)) }
 
 func (e *Entry) touchChange() byte {

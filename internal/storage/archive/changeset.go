@@ -32,9 +32,7 @@ type keyedChange struct {
 // Add adds the changes of records that follow those it has.
 func (s *ChangeSet) Add(records []entry.Record) {
 	for n, r := range records {
-		if n%warmedKeys == 0 {
-			warmKeys(records[n:min(n+warmedKeys, len(records))])
-		}
+		entry.WarmKeysAt(records, n)
 		keyBytes := 0 // to grow by steps would make five times as much garbage, for a large deletion
 		for i := range r.Changes {
 			keyBytes += len(r.Changes[i].Key)
@@ -46,19 +44,6 @@ func (s *ChangeSet) Add(records []entry.Record) {
 			s.changes = append(s.changes, keyedChange{ChangeOf(&r.Changes[i]), start, len(s.keys)})
 		}
 	}
-}
-
-func warmKeys(records []entry.Record) {
-	var sum byte
-	for _, r := range records {
-		sum += byte(len(r.Changes))
-	}
-	for _, r := range records {
-		if len(r.Changes) > 0 {
-			sum += entry.WarmBytes(r.Changes[0].Key)
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 // Bytes returns about how much memory the changes take.

@@ -66,7 +66,8 @@ func (h *History) appendValuesToCopy(large []values.Change, records []entry.Reco
 		return append(large, h.watched.take()...), false
 	}
 	share := h.sharing.share.Load()
-	for _, record := range records {
+	for n, record := range records {
+		entry.WarmKeysAt(records, n)
 		for i := range record.Changes {
 			switch kv := &record.Changes[i]; {
 			case !kv.Value.Large():
