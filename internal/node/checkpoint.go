@@ -18,7 +18,7 @@ const checkpointFileBytes = 8 * mib
 func (p *deps) checkpointOptions(key *crypt.Key) checkpoint.Options {
 	return checkpoint.Options{
 		FS: wal.OS, DataDir: p.DataDir, Key: key, Seed: uint64(p.Protocol.Self.Incarnation),
-		BatchBytes: p.budget.trailBytes, HoldBytes: p.budget.heldBytes,
+		BatchBytes: p.budget.trailBytes, HoldBytes: p.budget.heldBytes, YoungAge: 10 * time.Second,
 		Parallelism: min(4*runtime.GOMAXPROCS(0), int(p.budget.transferBytes/checkpointFileBytes)),
 		DiskTimeout: cacheTimeout, Logger: p.logger,
 	}

@@ -44,6 +44,8 @@ type Options struct {
 	FileBytes int
 	// WorkMin is the least work of a replay that is worth a new base: see file.work.
 	WorkMin int64
+	// YoungAge is how long a base is replaced only for a far longer trail.
+	YoungAge time.Duration
 	// Seed spreads the bases of a cluster's nodes over time.
 	Seed uint64
 	// Parallelism bounds the files that are read at once. The default is 1.

@@ -62,6 +62,26 @@ func restartAtManyMoments(t *testing.T, r *rig) {
 	}
 }
 
+func TestAYoungBaseIsReplacedLessOftenAndARestartStillNeedsNoObject(t *testing.T) {
+	written := func(youngAge time.Duration) int {
+		r, bases := newRig(t, nil), map[string]bool{}
+		r.keeper.options.YoungAge = youngAge
+		for range 300 {
+			r.round()
+			for _, name := range r.names(metaFile) {
+				bases[name] = true
+			}
+		}
+		if !r.restart() {
+			t.Errorf("%v, though the disk has %v", errNoObject, r.names(""))
+		}
+		return len(bases)
+	}
+	if usual, young := written(0), written(1000*time.Hour); young < 2 || young > usual/2 {
+		t.Errorf("it has written %d bases, and otherwise %d", young, usual)
+	}
+}
+
 func TestAnIdleNodeKeepsNoFlushedEntryInMemory(t *testing.T) {
 	r := newRig(t, nil)
 	r.settle(1)

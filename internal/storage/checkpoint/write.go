@@ -26,8 +26,7 @@ const (
 	// A base is due once the trail has about one part in trailShare of its work. A restart then replays for no longer than it loads.
 	trailShare = 6
 	// At the highest rates that would be each second, and cost more than the trail. So a base that is younger than
-	// youngBaseAge may have youngBaseFactor times as long a trail.
-	youngBaseAge    = 10 * time.Second
+	// Options.YoungAge may have youngBaseFactor times as long a trail.
 	youngBaseFactor = 4
 	// summaryBytesPerWork makes long keys and large effects count in a trail.
 	summaryBytesPerWork = 256
@@ -197,7 +196,7 @@ func (k *Keeper) baseDue(flushed entry.Index, now time.Time) bool {
 		return true
 	}
 	due := k.workDue(base)
-	if now.Before(k.baseAt.Add(youngBaseAge)) {
+	if k.options.YoungAge > 0 && now.Before(k.baseAt.Add(k.options.YoungAge)) {
 		due *= youngBaseFactor
 	}
 	return base.at <= flushed && k.trailWork(base) >= due
