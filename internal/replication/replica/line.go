@@ -14,8 +14,9 @@ const (
 	// stepBudget bounds the time that a step spends on writes that wait, and so how
 	// long they can hold up an acknowledgement, a heartbeat or a read.
 	stepBudget = time.Millisecond
-	// A run of writes ends once it has this cost, which is a tenth of a stint.
+	// A run of writes keeps a newcomer waiting. So it ends once it has runCostMax, and the next is shorter if it takes runTimeMax.
 	runCostMax = 96
+	runTimeMax = 250 * time.Microsecond
 	// waitingMax bounds those writes, to over a second of a leader's work. A caller that then has its share is turned away.
 	waitingMax = 1 << 18
 	// While the backlog is full, a caller may take one part in spareShare of what is left of its spare room, and one write an eighth of that.
@@ -29,6 +30,7 @@ const (
 type line struct {
 	waiting   fair.Queue[arrival]
 	busySince protocol.MonoTime // when it was last empty
+	runLength int               // see decideRun
 	tendAt    protocol.MonoTime
 	sparing   bool // callers hold spare room of the backlog, or have been passed over for want of it
 
@@ -84,7 +86,9 @@ func (r *Replica) decideWaiting() {
 		return
 	}
 	crowded := r.now.Instant-r.busySince >= r.Heartbeat/10
-	for end := r.env.Elapsed() + stepBudget; ; {
+	elapsed := r.env.Elapsed()
+	for end := elapsed + stepBudget; ; {
+		began := elapsed
 		switch {
 		case r.Route().Queueing:
 			r.decideFromSpare()
@@ -97,7 +101,15 @@ func (r *Replica) decideWaiting() {
 		default:
 			r.decideRun(crowded)
 		}
-		if !r.mayDecide() || r.env.Elapsed() >= end {
+		if !r.mayDecide() {
+			return
+		}
+		if elapsed = r.env.Elapsed(); elapsed-began < runTimeMax {
+			r.runLength = min(max(2*r.runLength, 2), prefetchWrites)
+		} else {
+			r.runLength /= 2
+		}
+		if elapsed >= end {
 			return
 		}
 	}
@@ -106,7 +118,7 @@ func (r *Replica) decideWaiting() {
 // decideRun decides the next few writes, after looking their keys up together.
 func (r *Replica) decideRun(crowded bool) {
 	run := make([]arrival, 0, prefetchWrites)
-	for cost := int64(0); len(run) < prefetchWrites && cost < runCostMax; {
+	for cost := int64(0); len(run) < max(r.runLength, 1) && cost < runCostMax; {
 		a, share := r.waiting.Pop(fair.Unlimited, crowded)
 		if share == nil {
 			break

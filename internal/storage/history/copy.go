@@ -71,6 +71,9 @@ func (h *History) appendValuesToCopy(large []values.Change, records []entry.Reco
 		for i := range record.Changes {
 			switch kv := &record.Changes[i]; {
 			case !kv.Value.Large():
+			case kv.NeedsLoading(): // it came while this node was light
+				h.refillDue.Store(true)
+				whole = false
 			case share.has(kv):
 				large = append(large, values.Change{New: kv, Replaced: record.Previous[i]})
 			default:
