@@ -198,7 +198,7 @@ func (n *Node) commit(body entry.Body) {
 	case n.absent:
 	case n.Notify == nil:
 		n.History.Publish(state, record)
-	case n.History.PublishQuietly(func(yield func(*store.State, entry.Record) bool) { yield(state, record) }):
+	case n.History.PublishQuietly(func(yield func(*store.State, []entry.Record) bool) { yield(state, []entry.Record{record}) }):
 		n.Notify()
 	}
 }
