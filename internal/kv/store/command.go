@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/fair"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -200,6 +201,9 @@ func DecodeCommand(b []byte) (Command, error) {
 	case c.Kind == KindTxn:
 		encoded := r.Take(r.Len())
 		if folded, ok := foldTxn(encoded); ok && b[0] == byte(KindTxn) {
+			if value := folded.fold.value.in(encoded); len(value) > entry.SmallValueBytesMax {
+				folded.fold.sum = entry.NameOf(value).Sum
+			}
 			return folded, nil
 		}
 		decoded, ok := decodeAnyTxn(encoded)

@@ -64,7 +64,7 @@ func (fx *effects) changeState() bool {
 
 func (fx *effects) append(b []byte) []byte {
 	if !fx.id.IsZero() {
-		b = fx.verdict.Append(appendRequestID(append(b, tagReceipt), fx.id))
+		b = appendReceipt(b, fx.id, fx.verdict)
 		if fx.digest != 0 {
 			b = appendInt(append(b, tagDigest), int64(fx.digest))
 		}
@@ -72,9 +72,7 @@ func (fx *effects) append(b []byte) []byte {
 			b = append(append(b, tagSight), fx.sight[:]...)
 		}
 	}
-	if len(fx.author) > 0 {
-		b = codec.AppendBytes(append(b, tagAuthor), fx.author)
-	}
+	b = appendAuthor(b, fx.author)
 	if fx.compacts {
 		b = appendInt(append(b, tagCompaction), fx.compactTo)
 	}
@@ -111,6 +109,17 @@ func (fx *effects) append(b []byte) []byte {
 		b = fx.overrides.Append(append(b, tagOverrides))
 	}
 	return b
+}
+
+func appendReceipt(b []byte, id RequestID, v Result) []byte {
+	return v.Append(appendRequestID(append(b, tagReceipt), id))
+}
+
+func appendAuthor[Name string | []byte](b []byte, name Name) []byte {
+	if len(name) == 0 {
+		return b
+	}
+	return codec.AppendBytes(append(b, tagAuthor), name)
 }
 
 func decodeEffects(b []byte) (fx effects, err error) {

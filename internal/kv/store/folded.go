@@ -22,6 +22,7 @@ type fold struct {
 	compares, reads bool
 	modRevision     int64
 	lease           int64
+	sum             uint64 // the value's checksum, or 0 if the leader's step has to work that out
 }
 
 // An extent is a part of the encoding.
@@ -46,6 +47,12 @@ func (c *Command) Fold() bool {
 		c.Txn = nil
 	}
 	return c.IsFolded()
+}
+
+// foldedValue returns the value that c puts.
+func (c *Command) foldedValue() entry.Value {
+	value := c.fold.value.in(c.encoded)
+	return entry.ValueID{Size: uint32(len(value)), Sum: c.fold.sum}.Value(value)
 }
 
 // Transaction returns c's Txn, which it makes anew if c is folded.

@@ -133,7 +133,7 @@ func (q Quota) mayDelete(size entrySize) bool { return share(size.changes, q.Del
 
 // hasRoom judges each bound by itself, since a write may free one at a small cost to the other.
 func (q Quota) hasRoom(used, more usage) bool {
-	fits := func(used, more, bound int64) bool { return more <= 0 || share(max(used, more), bound) < 1 }
+	fits := func(used, more, bound int64) bool { return more <= 0 || bound <= 0 || max(used, more) < bound }
 	// A value that becomes small moves into memory. All of them could double it, so only some may.
 	if more.bytes < 0 {
 		q.MemoryBytes += q.MemoryBytes / 8

@@ -128,12 +128,7 @@ func (s *State) applyTo(next *State, stock *entry.Stock, e *entry.Entry) entry.R
 		next.advance(step, nil)
 		return record
 	}
-	if record.Previous = stock.Previous(e); len(e.Changes) == 1 {
-		if record.Previous[0] = next.replace(&e.Changes[0], stock); record.Previous[0] != nil {
-			next.advance(step, nil)
-			return record
-		}
-	}
+	record.Previous = stock.Previous(e)
 	// The table reports what it replaces in key order. A single change and a range's deletions
 	// are in that order already, so their previous versions need not be looked up.
 	inOrder := strictlyAscending(e.Changes)
@@ -220,24 +215,6 @@ func (s *State) count(old, current *entry.KeyValue) {
 	s.resident += residentBytes(current) - residentBytes(old)
 	s.memory += memoryBytes(current) - memoryBytes(old)
 	s.places += placeBytes(current) - placeBytes(old)
-}
-
-// replace is editKeys for the usual edit, of a key that has no lease before or after. It returns the old version, or nil if the edit is another.
-func (s *State) replace(kv *entry.KeyValue, stock *entry.Stock) (old *entry.KeyValue) {
-	if kv.Version <= 1 || kv.Lease != 0 {
-		return nil
-	}
-	i, old := s.keys.find(kv.Key)
-	if old == nil || old.Lease != 0 {
-		return nil
-	}
-	kv = stock.Unloaded(kv)
-	w := s.keys.versions.write(1, s.keys.slots+1, s.resident)
-	w.set(i, kv)
-	w.done()
-	s.count(old, kv)
-	s.limits = s.limits.Changed(old, kv)
-	return old
 }
 
 // keyValueBytes returns the size of a key and its value.

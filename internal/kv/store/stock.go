@@ -7,7 +7,7 @@ const seriesMax = 256
 
 // A Stock is an entry.Stock that also saves states. The zero one is ready.
 //
-// Most entries replace one key's version and add a receipt, which changes nothing in a state but some counters. A series
+// Most entries are plain updates (see update.go), which change nothing in a state but some counters. A series
 // of such entries has one state, which is modified in place until it is sealed. The few who want a state from
 // within a series get it by counting backwards: see State.Before and KeySet.Before.
 type Stock struct {
@@ -22,39 +22,30 @@ type Stock struct {
 // Apply is s.Apply, with memory from the stock. If it returns s itself, e has joined the series of s.
 // Until Seal, only Apply's caller may read the result, and must keep no other pointer to it.
 func (k *Stock) Apply(s *State, e *entry.Entry) (*State, entry.Record) {
-	before, next := *s, s
-	joins := s == k.open && k.length < seriesMax && len(e.Changes) == 1
-	if !joins {
-		next = new(before)
-		next.keys.versions.spareBytes = k.SpareBytes
+	mustFollow(e, s.position)
+	next := s
+	if s != k.open || k.length == seriesMax {
+		next, k.length = k.successorOf(s), 0
 	}
-	record := before.applyTo(next, &k.Stock, e)
-	switch onlyCounted := next.hasOnlyCounted(&before, record); {
-	case onlyCounted && joins:
-		k.length++
-	case onlyCounted:
-		k.open, k.length = next, 1
-	case joins:
-		next, *s = new(*s), before
-		fallthrough
-	default:
-		k.Seal()
+	if old := next.applyUpdate(e, &k.Stock); old != nil {
+		record := entry.Record{Entry: e, Previous: k.Previous(e)}
+		record.Previous[0], k.open, k.length = old, next, k.length+1
+		return next, record
 	}
-	return next, record
+	if k.Seal(); next == s {
+		next = k.successorOf(s)
+	}
+	return next, s.applyTo(next, &k.Stock, e)
+}
+
+func (k *Stock) successorOf(s *State) *State {
+	next := *s
+	next.keys.versions.spareBytes = k.SpareBytes
+	return &next
 }
 
 // Seal makes every state that Apply has returned immutable.
 func (k *Stock) Seal() { k.open = nil }
-
-// hasOnlyCounted reports whether Before would make t of s, which r has made of t.
-func (s *State) hasOnlyCounted(t *State, r entry.Record) bool {
-	a, b := &s.requests, &t.requests
-	return len(r.Changes) == 1 && r.Previous[0] != nil && !r.Changes[0].Deleted() &&
-		s.keys.versions.generation == t.keys.versions.generation && s.keys.versions.writes == t.keys.versions.writes+1 &&
-		a.open.segment == b.open.segment && a.count == b.count+1 && a.floor == b.floor && a.budgets == b.budgets &&
-		s.position.Epoch == t.position.Epoch && s.compacted == t.compacted && s.source == t.source &&
-		s.leases == t.leases && s.policy == t.policy && s.tokens == t.tokens && s.limits == t.limits
-}
 
 // Before returns the state after the first n records of a series, given all of them. s is the state after the last, and n is not 0.
 func (s *State) Before(series []entry.Record, n int) *State {

@@ -130,15 +130,25 @@ func (t *versionTable) write(writes, slots int, residentBytes int64) versionWrit
 	if t.undone != nil {
 		return versionWriter{versionTable: t}
 	}
-	if g := t.generation; g != nil && g.tip.CompareAndSwap(t.writes, t.writes|beingWritten) {
-		if int(t.writes-g.after)+writes <= len(g.log)*logPageWrites && slots <= len(g.pages)*pageCells && g.logBytesLeft > 0 {
-			return versionWriter{versionTable: t, logs: true}
-		}
-		g.tip.Store(t.writes | hasSuccessor)
+	if w, fits := t.extend(writes, slots); fits {
+		return w
 	}
 	// No state of the new generation comes before these writes, so none will have to undo them.
 	t.generation = t.nextGeneration(slots, residentBytes)
 	return versionWriter{versionTable: t}
+}
+
+// extend is write, if the present generation can take them.
+func (t *versionTable) extend(writes, slots int) (_ versionWriter, fits bool) {
+	g := t.generation
+	if g == nil || t.undone != nil || !g.tip.CompareAndSwap(t.writes, t.writes|beingWritten) {
+		return versionWriter{}, false
+	}
+	if int(t.writes-g.after)+writes <= len(g.log)*logPageWrites && slots <= len(g.pages)*pageCells && g.logBytesLeft > 0 {
+		return versionWriter{versionTable: t, logs: true}, true
+	}
+	g.tip.Store(t.writes | hasSuccessor)
+	return versionWriter{}, false
 }
 
 // end stops g's writes for good, and returns the last. It fails if another goroutine is writing.

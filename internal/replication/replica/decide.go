@@ -191,6 +191,23 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 	}
 }
 
+// decideUpdate is decide for a plain update that succeeds, and reports whether a was one. It sets now, if that is zero.
+func (r *Replica) decideUpdate(a *arrival, route protocol.Route, now *entry.Stamp) bool {
+	newest := r.unsealed()
+	if route.Leader != r.Self.Name || a.Epoch != route.Epoch || !route.Accepting || r.LastRevisions.Contains(newest.Revision()) {
+		return false
+	}
+	body := newest.DecideUpdate(&r.Quota, &r.operands, a.Proposal)
+	if body == nil {
+		return false
+	}
+	if now.Wall == 0 {
+		*now = r.stamp()
+	}
+	r.ProposeEntry(r.stock.Next(newest.Position(), route.Epoch, *now, body, r.Salt))
+	return true
+}
+
 // answer replies once the verdict holds, unless the entry that was logged will tell it.
 func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, logged bool) {
 	var through entry.Index

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/fair"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
@@ -126,11 +127,14 @@ func (r *Replica) decideRun(crowded bool) {
 		run, cost = append(run, a), cost+a.cost
 	}
 	r.prefetchRun(run)
+	var now entry.Stamp // which holds for a whole run
 	for i := range run {
-		if i > 0 && (r.computing || r.Route().Queueing) {
-			run[i].joins(&r.waiting)
-		} else {
-			r.decideInTime(run[i])
+		a, route := &run[i], r.Route()
+		switch {
+		case i > 0 && (r.computing || route.Queueing):
+			a.joins(&r.waiting)
+		case a.isLate(r.now.Instant) || !r.decideUpdate(a, route, &now):
+			r.decideInTime(*a)
 		}
 	}
 }
