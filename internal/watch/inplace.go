@@ -32,7 +32,7 @@ func (h *Hub) deliverInPlace() bool {
 	state := h.history.Current()
 	if h.live.next <= state.Revision() {
 		records, ok := h.history.Recent(h.live.next)
-		if !ok || !h.live.isLight(records) {
+		if !ok || !h.live.isLight(records) || len(h.live.deliverable(records)) < len(records) {
 			return false
 		}
 		h.deliver(records, 0)
