@@ -7,8 +7,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // coldPlan has nodes whose caches have no value.
@@ -38,6 +40,22 @@ func (w *world) swapValue(through *node, key, value []byte) *write {
 	x := w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: key}}, false)
 	through.process.write(x, time.Hour)
 	return x
+}
+
+// A lagging node may show any retained state. The oldest have values that only the first chunk or an older snapshot still holds.
+func TestTheBucketHasEveryValueOfTheOldestRetainedStates(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.requestGap, p.valueBytes, p.config.FlushInterval = 25*ms, 1000, 200*ms
+	p.policy = archive.Policy{Retention: second, RestorePeriod: 3 * second, SnapshotChunks: 2}
+	tell(t, p, func(w *world) {
+		nowhere := func(entry.ValueID) ([]byte, bool) { return nil, false }
+		for end := w.now + 10*second; w.now < end; w.runFor(500 * ms) {
+			for _, s := range w.states[w.head.Floor.Index:min(w.head.Floor.Index+3, w.head.Tip.Index)] {
+				w.checkValues("an old state", s, nowhere)
+			}
+		}
+		w.expect(w.head.Floor.Index > 0 && len(w.head.Snapshots) > 1, "the floor has risen, and there are several snapshots")
+	})
 }
 
 // The write that waits is larger than all that a follower forwards on a slow link.
