@@ -18,6 +18,7 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | `GOGC=300` for the tests that compute. Nodes keep their own governor. | With 400, 137 to 109 core-seconds in the largest test of the watch hub. |
 | A mistake's own seed is tried alone, and its story stops at the first verdict. `-reseed` notes the seeds that have moved. | 1,890 to 1,140 core-seconds, of which 590 were stale seeds. |
 | A head's envelope is written and checked without scanning its JSON twice more. | 14% of the simulation's time. |
+| Three mistakes that only one seed in 1,000 to 17,000 caught are caught by stories, with the same verdicts. | 460 core-seconds of those 590, and again after each change that moves the seeds. |
 | Under `-short` the simulation tells one variant of each story. Its own stage still tells all. | The README's command: from 300 to 200 core-seconds in that package, of 695 in all. |
 
 ## What was tried and left

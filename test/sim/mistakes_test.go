@@ -72,7 +72,7 @@ var mistakes = []mistake{
 		{"replication/protocol/closing.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || l.regime() == bucketMode || l.vouchedBy("}}},
-	{name: "a lease timed from a retry", seed: 142, edits: []edit{
+	{name: "a lease timed from a retry", seed: 150, edits: []edit{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
@@ -114,7 +114,7 @@ var mistakes = []mistake{
 	{name: "acknowledging before the sync", seed: 2651, edits: []edit{
 		{"replication/protocol/light.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 1068, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", story: "TestALeaderWithALongTimeoutSendsNothingAfterAShortPause", edits: []edit{
 		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 20, edits: []edit{
 		{"replication/replica/decide.go", "through = r.unsealed().Position().Index", ""}}},
@@ -122,7 +122,7 @@ var mistakes = []mistake{
 		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
 	{name: "an unknown outcome is called a refusal", seed: 37, edits: []edit{
 		{"replication/replica/origin.go", "if c.attemptsInDoubt == 0 {", `if c.attemptsInDoubt == 0 || r.Route().Leader == "" {`}}},
-	{name: "a resolved request is not fenced", seed: 257, edits: []edit{
+	{name: "a resolved request is not fenced", seed: 265, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
 	{name: "the key leases' clock runs fast", seed: 40, edits: []edit{
 		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},

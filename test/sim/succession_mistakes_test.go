@@ -28,7 +28,7 @@ var successionMistakes = []mistake{
 		{"replication/protocol/closing.go", " && !m.bound()", ""}}},
 	{name: "a voter seals for an heir though the line is shut", story: "TestAVoterThatMissedTheShuttingOfTheLine", edits: []edit{
 		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
-	{name: "an heir takes one seal too few", seed: 2028, edits: []edit{
+	{name: "an heir takes one seal too few", seed: 2129, edits: []edit{
 		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
 	{name: "an heir seals only the present epoch", story: "TestVotersThatHaveSealedForALateTurn", edits: []edit{
 		{"replication/protocol/closing.go", "= a.turn-1,", "= 0,"}}},
