@@ -1,0 +1,30 @@
+# The leader sends about three copies
+
+Decision: relaying starts at 32 MiB a second, and a relay is judged against the other nodes, never by the clock alone. 2027-01-10.
+
+## The problem
+
+In [1083](1083-where-the-time-goes.md) the leader sent five to seven times what it received, though every zone had an idle voter. There were three causes.
+
+- Its own zone's two light nodes needed 170 MB a second, which was under `--direct-bytes`, so it served both itself. That made four copies at best.
+- Below 45 MB a second it was not [crowded](646-ten-times-in-three-zones.md) at all. Any delay of 100 ms then had it serve a whole zone itself, for up to a minute.
+- When it was crowded, a stall of its own made every inlet seem to have failed, and once all lagged by 2 s none was fit. So it sent most just when its link was full.
+
+A slow relay was the opposite case. One that still moved was kept until it was a second behind, and for ever if only its way out was slow.
+
+## The options
+
+| | |
+|---|---|
+| Relay always | A hop more in the leader's own zone, and for nodes without a zone, at loads where the leader has time. |
+| Two copies in three zones: have a voter serve the leader's zone | Each entry would cross zones three times, not two. [Thin entries](1102-only-the-values-that-it-watches.md) shrink that third copy instead. |
+| A chain, from voter to voter | A commit would wait for the slower of the two. |
+| Serve a node directly whenever it lags behind its inlet | The leader cannot tell a slow path from a slow node, so its bytes would grow with the slow nodes. It does so only for one that gets no further at all. |
+| **Compare lags** | A relay has failed if it trails the best other follower by 150 ms and is not gaining, or if every node behind it trails it so. |
+
+"Not gaining" replaced a period of grace for a new inlet, and also spares the relay of a node that is catching up after a pause.
+
+## Measured
+
+[1102](1102-only-the-values-that-it-watches.md#measured) has the runs. With this change alone, nine processes at 4,000 writes a second had the leader send 18.2 MB a second, where a light node took in 7.8.
+A voter that was paused for 2 s cost its zone's watchers 250 and 300 ms, and the other zones nothing.
