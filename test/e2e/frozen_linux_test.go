@@ -5,18 +5,25 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
-// addFrozenNode starts a node, and freezes its file system. Every write then hangs, as on a network volume that has gone away.
 func addFrozenNode(t *testing.T, c *cluster.Cluster) *cluster.Node {
+	n := addNodeWithOwnDisk(t, c)
+	freeze(t, n)
+	return n
+}
+
+func addNodeWithOwnDisk(t *testing.T, c *cluster.Cluster) *cluster.Node {
 	ctx := clustertest.Context(t)
 	n, err := c.NewNode()
 	must(t, err)
@@ -30,9 +37,38 @@ func addFrozenNode(t *testing.T, c *cluster.Cluster) *cluster.Node {
 	t.Cleanup(func() { exec.Command("umount", "--lazy", n.DataDir).Run() })
 	must(t, n.Start())
 	must(t, c.AwaitReady(ctx))
+	return n
+}
+
+// freeze makes every write to a node's own disk hang, as on a network volume that has gone away.
+func freeze(t *testing.T, n *cluster.Node) {
 	must(t, exec.Command("fsfreeze", "--freeze", n.DataDir).Run())
 	t.Cleanup(func() { exec.Command("fsfreeze", "--unfreeze", n.DataDir).Run() }) // a process that waits for it cannot be killed
-	return n
+}
+
+// The log begins its writes on the thread that reads the node's sockets, and to begin one can hang too.
+func TestANodeWhoseDiskHangsInMidWriteGoesOnServing(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Nodes: 2})
+	n := addNodeWithOwnDisk(t, c)
+	ctx, client := clustertest.Context(t), clustertest.Client(t, n.ClientAddress)
+	events := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	<-events
+	write := func() {
+		put, err := client.Put(ctx, "key", "value")
+		must(t, err)
+		if got := <-events; len(got.Events) != 1 || got.Events[0].Kv.ModRevision != put.Header.Revision {
+			t.Fatalf("after revision %d the watcher got %+v", put.Header.Revision, got)
+		}
+	}
+	for spares := false; !spares; write() { // only then does the log write to blocks that exist
+		segments, _ := filepath.Glob(filepath.Join(n.DataDir, "*.log"))
+		spares = len(segments) > 2
+	}
+	for i := range 40 {
+		if write(); i == 20 {
+			freeze(t, n)
+		}
+	}
 }
 
 func TestSavingASnapshotFromANodeWhoseDiskHangsEnds(t *testing.T) {
