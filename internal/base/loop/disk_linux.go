@@ -22,7 +22,7 @@ const (
 type disk struct {
 	bell    *socket // is an eventfd, which the end of a write rings too
 	context uintptr
-	onLoop  atomic.Bool // the last write ended there, so the next begins there
+	onLoop  atomic.Bool // it has stayed there since its last write, so the next begins there
 	slowAt  time.Time   // when a write last took long to begin
 
 	request    iocb
@@ -88,17 +88,20 @@ func (d *disk) wake() {
 	}
 }
 
+func (d *disk) stepAside() {
+	d.onLoop.Store(false)
+	d.bell.task.stepAside()
+}
+
 func (d *disk) writeSynced(fd int, b []byte, at int64) (tried bool, err error) {
-	t := d.bell.task
 	// A thread that waits for the disk itself hears sooner than one that the loop has to tell.
-	if !t.load.isOver() && time.Since(d.slowAt) > slowPause && d.submit(fd, b, at) {
+	if !d.bell.load.isOver() && time.Since(d.slowAt) > slowPause && d.submit(fd, b, at) {
 		d.onLoop.Store(true)
 		err = d.await(len(b))
 		runtime.KeepAlive(b)
 		return true, err
 	}
-	d.onLoop.Store(false)
-	t.stepAside()
+	d.stepAside()
 	n, err := unix.Pwritev2(fd, [][]byte{b}, at, unix.RWF_DSYNC)
 	switch {
 	case err == unix.ENOSYS || err == unix.EOPNOTSUPP || err == unix.EINTR:

@@ -141,7 +141,8 @@ func (l *loop) serve(event unix.EpollEvent) bool {
 	if event.Events&(unix.EPOLLIN|ends) == 0 || t == nil || !t.claim() {
 		return true
 	}
-	if l.load.isOver() || t.isHeavy() {
+	// After a long sleep the hand-over is free, since Go has woken a second thread anyway, and the watchdog is not.
+	if l.load.isOver() || t.isHeavy() || l.waiter.lastWait > 2*stallInterval {
 		l.waiter.handedOver = true
 		t.handOver()
 		return true

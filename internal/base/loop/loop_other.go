@@ -19,6 +19,7 @@ type disk struct{ bell *socket }
 func newDisk() *disk { return nil }
 
 func (*disk) wake()                                        {}
+func (*disk) stepAside()                                   {}
 func (*disk) close()                                       {}
 func (*disk) writeSynced(int, []byte, int64) (bool, error) { return false, nil }
 

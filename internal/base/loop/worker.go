@@ -66,7 +66,7 @@ func (w *Worker) StepAside() {
 		return
 	}
 	if d := w.disk.Load(); d != nil {
-		d.bell.task.stepAside()
+		d.stepAside()
 	}
 }
 
