@@ -427,6 +427,8 @@ Each is true of the commits that it names.
 - [1072](1072-cleaning-evenly.md) Cleaning the cache evenly
 - [1073](1073-a-line-for-a-contested-key.md) A line for a contested key
 - [1074](1074-figures-of-earlier-builds.md) Figures of earlier builds
+- [1130](1130-one-loop.md) One loop for the sockets, the log and the fan-out
+- [1131](1131-two-syncs-again.md) Why a write still waits for two syncs
 - [1170](1170-ci-within-its-cores.md) CI within its cores
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
 - [1151](1151-renewals-wait-for-company.md) Renewals wait for company

@@ -1,0 +1,48 @@
+# One loop for the sockets, the log and the fan-out
+
+Decision: on Linux, the readers of busy sockets and the log are coroutines of one goroutine with its own epoll set. It polls while it is busy and the machine has cores to spare. 2027-01-10. Stands.
+It replaces the first half of [751's](751-what-half-the-cpu-would-take.md) decision.
+
+## The problem
+
+The goals were half of v0.4.0's median and p99 at the fleet's load, and 0.6 of its CPU. A write passed between goroutines about eight times.
+On these virtual machines each of those wakes a thread or two, and takes over 100 µs, which is as long as three hops over loopback.
+
+## The design
+
+| question | choice | why not the other |
+|---|---|---|
+| State machines, or coroutines? | `iter.Pull`. A reader keeps its blocking code, TLS included, and other systems run that as a goroutine. | Two readers for each protocol. |
+| Whose descriptor? | A copy. The original is closed, which takes it from Go's poller. | A socket in both sets wakes one of Go's threads for each packet. |
+| Which sockets? | Inbound streams of peers, and a client's connection after its first prompt call. Not a proxy's. | Thousands of watchers' connections, handshakes and strangers would be in the writers' way. |
+| How does it sleep? | First in `epoll_pwait` for 2 ms, without telling Go. Then in Go's poller, through a second set that is armed only meanwhile. | A plain blocking call keeps the processor until Go's monitor takes it, which on a crowded node strands what the loop has woken. |
+| The log? | `io_submit` with `RWF_DSYNC`, and an eventfd. | Containers mostly forbid io_uring. A thread of its own costs 0.5 cores: see below. |
+| The hub? | Whoever publishes takes its turn, after the step, if there are at most 64 matches. | As a coroutine, a broadcast would hold up replication. |
+| What if a reader blocks? | A timer takes the loop over within 10 ms. Known waits step aside first. | 751 gave the idea up for this. |
+
+## What each part gains
+
+A quiet 32-core virtual machine, with three nodes on one disk and the bucket in memory. Each row is three runs, and shows the median and the range. Every answer was checked.
+*Machine* is all of its busy cores, since asynchronous writes move work to the kernel's threads. The generator and the emulator are about 1.4 of those.
+
+    go run ./bench fleet --tasks 2 --duration 5s --warm-up 1s --list-after 0 --no-disk-check --bucket-dir /dev/shm
+
+| | p50, ms | p99 | nodes' cores | machine |
+|---|---|---|---|---|
+| v0.4.0 | 3.03 (2.92 to 3.09) | 7.3 (7.1 to 10.4) | 3.68 (3.63 to 4.11) | 5.29 |
+| sockets and hub; the log has its thread; sleeping | 3.13 (3.00 to 3.28) | 8.6 (7.4 to 8.8) | 3.31 (3.15 to 3.33) | 4.77 |
+| the same, polling | 2.72 (2.48 to 2.72) | 7.1 (6.8 to 7.4) | 4.28 (4.22 to 4.31) | 5.76 |
+| the log on the loop too; sleeping; a step for each socket | 3.77 (3.43 to 3.88) | 9.2 (9.0 to 10.1) | 2.67 (2.55 to 2.74) | 4.13 |
+| and one step for each round | 3.54 (3.35 to 3.62) | 9.0 (9.0 to 12.1) | 2.62 (2.51 to 3.18) | 4.10 |
+| the same, polling for 0.15 ms | 2.90 (2.77 to 2.99) | 8.8 (7.8 to 9.5) | 2.90 (2.84 to 2.91) | 4.32 |
+| **the same, polling for 2 ms** | 2.33 (2.22 to 2.47) | 7.8 (7.4 to 8.4) | 3.13 (3.10 to 3.23) | 4.51 |
+| sleeping, with `--cores 6` | 2.23 (2.17 to 2.42) | 7.3 (6.2 to 8.4) | 2.55 (2.49 to 2.65) | 3.80 |
+
+The last five rows are from a second sitting.
+
+- **No length of polling has both gains.** It trades one for the other, almost linearly. Only long polling beats v0.4.0 on both, so that is the default where it is safe.
+- **A sleeping loop is slower than goroutines, if the nodes share cores.** We had expected it to be quicker. With cores of their own it takes 1.3 ms less, so we think that Linux wakes one node's loop on the core of another's, which then runs on.
+  We did not trace that. A process can do little about it, and separate machines do not have it.
+- **We expected the log's own thread to be as cheap,** since the kernel's worker sleeps as often as that did. The whole machine saves 0.6 cores all the same, perhaps because all steps then run in one cache.
+- **Nothing moved the p99.** It is the broadcasts, which the generator reads, and the disk's stalls. [1131](1131-two-syncs-again.md) is about the log.
+- An idle loop that ran its readers itself switched threads a quarter more often than none, for its timer. So after a long sleep it hands the first reader over, which halves that.
