@@ -33,7 +33,7 @@ type disk struct {
 // These are from linux/aio_abi.h.
 type (
 	iocb struct {
-		data                  uint64
+		_                     uint64
 		keyAndFlags           uint64 // aio_rw_flags is the high half in either byte order
 		opcode                uint16
 		_                     int16
