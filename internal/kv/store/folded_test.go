@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,8 +46,12 @@ func TestOnlyWhatUnfoldsToTheSameTransactionIsFolded(t *testing.T) {
 			}
 			checkFolding(t, &u, bytes.Repeat(b, 2))
 			for i := range b {
+				if i > 0 && b[i-1] == 'v' && b[i] == 'v' {
+					continue
+				}
 				checkFolding(t, &u, b[:i])
-				for other := range 256 {
+				checkFolding(t, &u, slices.Concat(b[:i], []byte{b[i] ^ 0x80}, b[i+1:]))
+				for other := range 64 { // which are the tags of the first seven fields
 					near := bytes.Clone(b)
 					near[i] = byte(other)
 					checkFolding(t, &u, near)

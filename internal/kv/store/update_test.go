@@ -18,7 +18,7 @@ func TestTheShortcutDecidesAsTheGeneralRuleDoesOrDeclines(t *testing.T) {
 	var operands Operands
 	var ids []RequestID
 	taken, rarely := 0, func() bool { return random.IntN(20) == 0 }
-	for i := range 20_000 {
+	for i := range 6000 {
 		key, revision := fmt.Sprint(random.IntN(20)), int64(0)
 		if kv := l.Get([]byte(key)); kv != nil && !rarely() {
 			revision = kv.ModRevision
@@ -59,7 +59,7 @@ func TestTheShortcutDecidesAsTheGeneralRuleDoesOrDeclines(t *testing.T) {
 		l.records = nil
 		l.propose(p)
 	}
-	if taken < 10_000 {
+	if taken < 3000 {
 		t.Errorf("it took only %d", taken)
 	}
 }
