@@ -19,18 +19,21 @@ const (
 var pools [pooledShiftMax + 1]sync.Pool
 
 // A buffer is borrowed memory, which is not cleared between uses.
-type buffer struct{ bytes []byte }
+type buffer struct {
+	bytes  []byte
+	packed bool // by gzip; it counts only in an inbox
+}
 
 // getBuffer returns an empty buffer with room for n bytes.
 func getBuffer(n int) *buffer {
 	shift := bits.Len(uint(max(n, 1<<pooledShiftMin) - 1))
 	if shift > pooledShiftMax {
-		return &buffer{make([]byte, 0, n)}
+		return &buffer{bytes: make([]byte, 0, n)}
 	}
 	if b, ok := pools[shift].Get().(*buffer); ok {
 		return b
 	}
-	return &buffer{make([]byte, 0, 1<<shift)}
+	return &buffer{bytes: make([]byte, 0, 1<<shift)}
 }
 
 func (b *buffer) free() {

@@ -68,6 +68,7 @@ type Call struct {
 	inboxSpace [1]*buffer
 	halfClosed bool
 	compressed bool  // its headers name an encoding that is not served
+	gzip       bool  // they name that
 	plain      bool  // they name the server's PlainEncoding
 	prepaid    bool  // see Options.Prepaid
 	idle       bool  // RecvMsg waits, and for no message in particular

@@ -65,7 +65,7 @@ func testBadCalls(t *testing.T, s service) {
 		"half a prefix":          {act: func(w *wire) { w.WriteData(1, true, framed(9)[:3]) }, want: "1 status 13"},
 		"half a message":         {act: func(w *wire) { w.WriteData(1, true, framed(9)[:8]) }, want: "1 status 13"},
 		"no protobuf":            {act: func(w *wire) { w.WriteData(1, true, append(prefixFor(1), 0xff)) }, want: "1 status 13"},
-		"compressed":             {headers: []string{"grpc-encoding", "gzip"}, act: sendCompressed, want: "1 status 12 accepting identity, 1 reset NO_ERROR"},
+		"compressed":             {headers: []string{"grpc-encoding", "snappy"}, act: sendCompressed, want: "1 status 12 accepting identity,gzip, 1 reset NO_ERROR"},
 		"compressed by nothing":  {act: sendCompressed, want: "1 status 13, 1 reset NO_ERROR"},
 		"compressed by identity": {headers: []string{"grpc-encoding", "identity"}, act: sendCompressed, want: "1 status 13, 1 reset NO_ERROR"},
 		"nine digits":            {headers: []string{"grpc-timeout", "100000000m"}, want: "1 status 13, 1 reset NO_ERROR"},

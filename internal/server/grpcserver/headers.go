@@ -43,6 +43,7 @@ type request struct {
 	fields     incoming.Fields
 	cost       int64 // of the metadata
 	compressed bool  // it names an encoding that is not served
+	gzip       bool
 	plain      bool  // it names the server's PlainEncoding
 	bodyBytes  int64 // negative if it does not say
 	forbidden  bool  // by HTTP/2, which wants its stream reset
@@ -73,7 +74,8 @@ func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed err
 		case "grpc-encoding": // is refused with the first message that uses it
 			named := h.Value != "" && h.Value != "identity"
 			r.plain = named && h.Value == c.server.options.PlainEncoding
-			r.compressed = named && !r.plain
+			r.gzip = h.Value == "gzip"
+			r.compressed = named && !r.plain && !r.gzip
 		case "content-type":
 			rest, ok := strings.CutPrefix(h.Value, contentType)
 			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && verb == http.MethodPost
@@ -162,7 +164,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	if r.forbidden {
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeProtocol}
 	}
-	call.compressed, call.plain, call.bodyLeft = r.compressed, r.plain, r.bodyBytes
+	call.compressed, call.gzip, call.plain, call.bodyLeft = r.compressed, r.gzip, r.plain, r.bodyBytes
 	call.userAgent, call.fields, call.inbox = r.userAgent, r.fields, call.inboxSpace[:0]
 	switch {
 	case r.isGRPC:
@@ -265,14 +267,16 @@ func (c *conn) writeHeaders(id uint32, flags http2.Flags, fields ...string) {
 // These blocks are in nearly every response, or every one of an overload.
 const (
 	openingBlock = iota
+	gzipOpeningBlock
 	successBlock
 	screenedBlock // is the whole response to a call that the Screen has refused
 	repeatedBlocks
 )
 
 var repeatedFields = [repeatedBlocks][]string{
-	openingBlock: {":status", "200", "content-type", contentType},
-	successBlock: {"grpc-status", "0"},
+	openingBlock:     {":status", "200", "content-type", contentType},
+	gzipOpeningBlock: {":status", "200", "content-type", contentType, "grpc-encoding", "gzip"},
+	successBlock:     {"grpc-status", "0"},
 }
 
 // writeRepeated is writeHeaders for one of those. Once the encoder has all its fields in its table, and
@@ -308,7 +312,7 @@ func (c *Call) writeStatus(err error) {
 		fields = append(fields, repeatedFields[openingBlock]...)
 	}
 	if c.compressed {
-		fields = append(fields, "grpc-accept-encoding", "identity")
+		fields = append(fields, "grpc-accept-encoding", "identity,gzip")
 	}
 	s := statusOf(err)
 	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))

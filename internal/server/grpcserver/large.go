@@ -22,7 +22,7 @@ func getLarge(n int) *buffer {
 	if b, ok := pool.Get().(*buffer); ok {
 		return b
 	}
-	return &buffer{make([]byte, 0, size)}
+	return &buffer{bytes: make([]byte, 0, size)}
 }
 
 // freeLarge does nothing if b is nil.

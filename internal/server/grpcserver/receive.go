@@ -83,6 +83,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 		c.partial = c.partial.withRoom(n)
 		c.partial.bytes, data = append(c.partial.bytes, data[:n]...), data[n:]
 		if c.missing -= n; c.missing == 0 {
+			c.partial.packed = c.gzip && c.prefix[0] == 1
 			c.inbox, c.partial, c.prefixed = append(c.inbox, c.partial), nil, 0
 		}
 	}
@@ -102,8 +103,8 @@ func (c *Call) beginMessage(arrived int) error {
 	size := int(binary.BigEndian.Uint32(c.prefix[1:]))
 	switch {
 	case c.prefix[0] == 1 && c.compressed:
-		return status.Error(codes.Unimplemented, "compressed messages are not supported")
-	case !c.isPlain(c.prefix[0]):
+		return status.Error(codes.Unimplemented, "messages can be compressed only with gzip")
+	case !c.isPlain(c.prefix[0]) && !(c.prefix[0] == 1 && c.gzip):
 		return status.Errorf(codes.Internal, "a message's compressed flag is %d, which its grpc-encoding does not explain", c.prefix[0])
 	case size > o.MessageBytesMax: // clients know this error by gRPC's words
 		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, o.MessageBytesMax)
@@ -116,7 +117,7 @@ func (c *Call) beginMessage(arrived int) error {
 		c.unvetted += size
 	}
 	if len(c.inbox) > 0 && size < 1<<pooledShiftMin {
-		c.partial = &buffer{make([]byte, 0, size)} // a window has room for very many
+		c.partial = &buffer{bytes: make([]byte, 0, size)} // a window has room for very many
 	} else {
 		c.partial = getBuffer(min(size, arrived))
 	}
@@ -191,15 +192,19 @@ func (c *Call) RecvMsg(m any) error {
 		return err
 	}
 	defer message.free()
+	if message.packed {
+		plain, err := c.unpack(message.bytes)
+		if err != nil {
+			return err
+		}
+		message = &buffer{bytes: plain}
+	}
 	if c.isPrompt() && !c.screened { // its first bytes came after it had been given a goroutine
 		if err := c.conn.server.screen(c, message.bytes, message.len()); err != nil {
 			return err
 		}
 	}
-	if message.len() < QueuedBytesMin {
-		return c.decode(message, m.(proto.Message))
-	}
-	return c.account.Do(c.ctx, quota.Decoding, 1, func() error { return c.decode(message, m.(proto.Message)) })
+	return c.inTurnIfLarge(message.len(), func() error { return c.decode(message, m.(proto.Message)) })
 }
 
 // next waits for a message. Its client is timed only here, since at other times it may

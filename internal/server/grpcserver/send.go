@@ -107,6 +107,9 @@ func (c *Call) WritePart(size int, pieces ...[]byte) error {
 	if prefixBytes+size > math.MaxInt32 {
 		return status.Errorf(codes.ResourceExhausted, "a response of %d bytes is too large to send", size)
 	}
+	if c.packs(size) && lengthOf(pieces) == size {
+		return c.writePacked(size, pieces)
+	}
 	m := outgoing{written: prefixBytes, rest: pieces, left: lengthOf(pieces)}
 	if c.toCome == 0 {
 		if first := c.announcement(size); first != nil {
@@ -157,7 +160,7 @@ func (c *Call) UnsentWrites() int64 { return c.conn.unsentWrites.Load() }
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {
 	m := newOutgoing(lengthOf(pieces), pieces)
-	if c.announcement(m.left-prefixBytes) != nil || !c.conn.lockUnlessContended() {
+	if c.packs(m.left-prefixBytes) || c.announcement(m.left-prefixBytes) != nil || !c.conn.lockUnlessContended() {
 		return false
 	}
 	defer c.conn.mu.Unlock()
@@ -282,10 +285,12 @@ func (c *Call) leaveLine() {
 
 func (c *Call) writeData(m *outgoing, n int) {
 	conn := c.conn
-	if !c.begun {
-		c.begun = true
+	if !c.begun && c.gzip {
+		conn.writeRepeated(c.id, 0, gzipOpeningBlock)
+	} else if !c.begun {
 		conn.writeRepeated(c.id, 0, openingBlock)
 	}
+	c.begun = true
 	c.tally.sentBytes.Add(uint64(n))
 	c.SentBytes += n
 	c.window, conn.window, c.sent = c.window-n, conn.window-n, c.sent+n

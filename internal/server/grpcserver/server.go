@@ -6,7 +6,7 @@
 //
 // Frames are parsed and headers compressed by golang.org/x/net/http2. What is ours
 // is flow control, the life of a call, and charging both to the client's account.
-// Messages are uncompressed protobuf, and responses carry no metadata.
+// Messages are protobuf, plain or in gzip, and responses carry no metadata.
 package grpcserver
 
 import (
