@@ -81,6 +81,15 @@ func (c *Channel) Waits() bool {
 	})
 }
 
+// HasLostItsCluster reports whether calls fail with ErrOtherCluster, after the endpoints have once led to the channel's own.
+func (c *Channel) HasLostItsCluster() bool {
+	p := c.pool.(*pool)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.picker.Load()
+	return p.served.cluster != 0 && k != nil && errors.Is(k.failure, ErrOtherCluster)
+}
+
 // Voterless reports whether a ready node says that writes commit through the bucket.
 func (c *Channel) Voterless() bool {
 	p := c.pool.(*pool)

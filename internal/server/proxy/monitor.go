@@ -187,9 +187,15 @@ func (m *monitor) unready() string {
 	return ""
 }
 
-func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }) {
+func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }, needsRestart func() bool) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /livez", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
+	mux.Handle("GET /livez", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if needsRestart() {
+			http.Error(w, status.Convert(failover.ErrOtherCluster).Message(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}))
 	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		badFiles, _ := m.badFiles.Load().(string)
 		if why := cmp.Or(m.unready(), badFiles); why != "" {
