@@ -39,6 +39,7 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | `TestLongSnapshotIsSparedAndDoesNotHoldUpFolding` | Its fake sleep returns at once, so the snapshot went on beside a collection for as long as the scheduler allowed: from 3 to 10 steps in 300 runs. | It also runs with a sleep that outlasts every collection. Only that counts the steps, which are always 10. |
 | `TestABadEventIsCaught`, `TestAWriteWhoseReplyIsLostTakesEffectOnce` | An open loop of compare-and-sets on a few keys. Once behind, each write conflicts with all that wait, and it never catches up. | The test slows its arrivals while 100 writes wait. On part of one core the package passed in 53 s, and before it did not end in 60. |
 | `TestRoutesRideOutARandomMixOfFaults` | The product's. A write with a deadline of 50 to 200 ms that met a hiccup was late, and so was told `too many requests`. The log of the last such failure is lost; an earlier one has that cause. With the gate's notion of a silence, ten starved runs passed. With 15 times as many such writes and random stalls, one of three still failed. | A node or a proxy now calls so short a wait no overload. |
+| `TestRoutesRideOutARandomMixOfFaults` | The product's. A write with a deadline of 50 to 200 ms that met a hiccup was late, and so was told `too many requests`. The log of the last such failure is lost; an earlier one has that cause. With the gate's notion of a silence, ten starved runs passed. With 15 times as many such writes, and random stalls, one of three still failed. | A gate that is not overloaded calls no write one too many whose deadline is under half a second. Eight such runs then passed. The same rule in package client passed nine, but left out stock clients. |
 | `TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions` | Thirteen clusters in one share, and bcrypt under the detector. | As above. |
 
 ## The tests that had become weaker
@@ -50,3 +51,4 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | A damaged value under load | It has a story of its own. |
 | A second winner with the usual seals | A new story lets its dismissal through. With the records ignored it ends in two histories. |
 | "Each spilled chunk calls for the next" | Not mended. In 27 plans, the guard changed the chunks spilled after an outage in two, by 4%. No bound tells the two apart. |
+| `test/faults/overload_test.go` | Not mended. It counts every write that was turned away, and no metric tells the leader's refusals from a gate's. |
