@@ -10,7 +10,7 @@ import (
 
 func monotonic() protocol.MonoTime {
 	var t unix.Timespec
-	if err := unix.ClockGettime(leaseClock, &t); err != nil {
+	if err := readLeaseClock(&t); err != nil {
 		panic("node: the monotonic clock cannot be read: " + err.Error())
 	}
 	// The protocol takes 0 to be long ago, which just after boot it is not.

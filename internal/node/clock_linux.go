@@ -1,6 +1,16 @@
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
-// leaseClock goes on while the machine is suspended. Go's monotonic clock does not.
-const leaseClock = unix.CLOCK_BOOTTIME
+	"golang.org/x/sys/unix"
+)
+
+// readLeaseClock reads a clock that goes on while the machine is suspended. Go's monotonic clock does not.
+// The call never waits, so Go's scheduler is not told of it, which would wake its monitor at each step.
+func readLeaseClock(t *unix.Timespec) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(t)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}

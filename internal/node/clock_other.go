@@ -4,5 +4,5 @@ package node
 
 import "golang.org/x/sys/unix"
 
-// leaseClock goes on while a macOS or BSD machine is suspended.
-const leaseClock = unix.CLOCK_MONOTONIC
+// readLeaseClock reads a clock that goes on while a macOS or BSD machine is suspended.
+func readLeaseClock(t *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, t) }

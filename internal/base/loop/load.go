@@ -8,6 +8,8 @@ import (
 const (
 	// loadInterval is the time over which the tasks' work is added up.
 	loadInterval = 50 * time.Millisecond
+	// Below idlePercent the tasks have little but heartbeats.
+	idlePercent = 2
 	// From busyPercent of one thread's time the loop is busy, and from overPercent it is overloaded.
 	busyPercent = 25
 	overPercent = 90
@@ -28,6 +30,7 @@ func (l *load) charge(f func()) {
 	l.add(time.Since(began))
 }
 
+func (l *load) isIdle() bool { return l.percent.Load() < idlePercent }
 func (l *load) isBusy() bool { return l.percent.Load() >= busyPercent }
 func (l *load) isOver() bool { return l.percent.Load() >= overPercent }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // stallInterval is the time between two looks at whether the loop is stuck in a reader.
@@ -154,10 +156,18 @@ func (l *loop) serve(event unix.EpollEvent) bool {
 func (l *loop) takeTurn(f func()) bool {
 	turn := l.turns.Add(1)
 	if !l.watching.Load() && !l.watching.Swap(true) {
-		l.watchdog.Reset(stallInterval)
+		l.watchdog.Reset(l.untilLook())
 	}
 	f()
 	return l.turns.CompareAndSwap(turn, turn+1)
+}
+
+// untilLook has an idle process look when it wakes anyway. Else each heartbeat would wake it twice more.
+func (l *loop) untilLook() time.Duration {
+	if l.load.isIdle() {
+		return wait.OnBeat(wait.Beat)
+	}
+	return stallInterval
 }
 
 // lookForStall takes the loop over if it is in the same turn as at the last look. It looks again only
@@ -168,7 +178,11 @@ func (l *loop) lookForStall() {
 	stuck := unchanged && turn%2 == 1 && l.turns.CompareAndSwap(turn, turn+1)
 	l.watching.Store(false)
 	if now := l.turns.Load(); (now%2 == 1 || !unchanged) && !l.watching.Swap(true) {
-		l.watchdog.Reset(stallInterval)
+		if now%2 == 1 {
+			l.watchdog.Reset(stallInterval)
+		} else {
+			l.watchdog.Reset(l.untilLook())
+		}
 	}
 	if stuck {
 		l.run()
