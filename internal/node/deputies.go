@@ -52,7 +52,7 @@ func (e *env) ableDeputies(o deputy.Order) (names []string) {
 }
 
 func (m *member) cancelOnSilence(ctx context.Context, name string, cancel func()) {
-	for wait.Sleep(ctx, viewInterval) == nil {
+	for wait.Doze(ctx, viewInterval) == nil {
 		if slices.Contains(m.view.Load().status.Silent, name) {
 			cancel()
 		}

@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/base/loop"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // waitingMax bounds the sockets that have yet to be handed over. Any more go unwatched.
@@ -37,6 +38,7 @@ const (
 // A Handle is the watched process's end. A nil one watches nothing.
 type Handle struct {
 	waiting chan watchedSocket
+	arrived chan struct{}
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
@@ -66,6 +68,7 @@ func (w *Handle) Wrap(l *net.TCPListener, rank Rank) net.Listener {
 func (w *Handle) add(socket syscall.Conn, rank Rank) {
 	select {
 	case w.waiting <- watchedSocket{socket, rank}:
+		wait.Wake(w.arrived)
 	default:
 	}
 }

@@ -31,7 +31,7 @@ const (
 // must begin with RunIfWatcher. Failures are only logged.
 func Start(logger *slog.Logger) *Handle {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Handle{waiting: make(chan watchedSocket, waitingMax), cancel: cancel}
+	w := &Handle{waiting: make(chan watchedSocket, waitingMax), arrived: make(chan struct{}, 1), cancel: cancel}
 	w.running.Go(func() {
 		// The watcher is signaled when the thread that started it ends.
 		runtime.LockOSThread()
@@ -66,6 +66,10 @@ func (w *Handle) run(ctx context.Context) error {
 		return errors.Join(errors.New("it never became ready"), err)
 	}
 	for err == nil {
+		select {
+		case <-w.arrived:
+		case <-ctx.Done():
+		}
 		if err = wait.Doze(ctx, handoverInterval); err == nil {
 			err = w.sendSockets(line)
 		}
