@@ -61,6 +61,12 @@ func (w *write) hasLost(v store.Result) bool {
 	return w.rivalry.key != nil && v.Refusal == store.Accepted && !v.Succeeded && !v.Wrote && w.rivalry.base <= v.Revision
 }
 
+func (s *Server) noteWin(w *write, v store.Result) {
+	if w.rivalry.place == rivals.Ahead && v.Wrote {
+		s.losers.Won(w.rivalry.key)
+	}
+}
+
 func (w *write) loss(ctx context.Context) rivals.Loss {
 	deadline, _ := ctx.Deadline()
 	return rivals.Loss{Key: w.rivalry.key, Took: time.Since(w.began), Bytes: w.rivalry.bytes, Deadline: deadline}
@@ -92,7 +98,7 @@ func (s *Server) submitAmongRivals(ctx context.Context, w *write) (store.Result,
 		}
 	}
 	v, err := s.submitInTurn(ctx, w)
-	if err == nil && w.hasLost(v) && s.losers.Await(ctx, w.loss(ctx)) {
+	if s.noteWin(w, v); err == nil && w.hasLost(v) && s.losers.Await(ctx, w.loss(ctx)) {
 		if later, loses := s.losesNow(w); loses {
 			return later, nil
 		}
@@ -112,7 +118,7 @@ func (w *promptWrite) standsAside() bool { return w.ticket == nil }
 
 // isHeld reports whether w, whose trip has just ended, stays suspended until losersTold has it.
 func (w *promptWrite) isHeld() bool {
-	if w.err != nil || !w.standsAside() && !w.write.hasLost(w.call.Verdict) {
+	if w.server.noteWin(&w.write, w.call.Verdict); w.err != nil || !w.standsAside() && !w.write.hasLost(w.call.Verdict) {
 		return false
 	}
 	loss := w.write.loss(w.rpc.Hurried())

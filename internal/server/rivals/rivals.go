@@ -28,9 +28,11 @@ const (
 	// waitMax bounds a loser's wait. Each holds waiterBytes beside its request.
 	waitMax     = 3 * time.Second
 	waiterBytes = 2 << 10
-	// The keys are looked at each lookInterval, or so that looking takes a part in lookShare of a core.
-	lookInterval = time.Millisecond
-	lookShare    = 20
+	// The keys are looked at each lookInterval, or so that looking takes a part in lookShare of a core. A look that was
+	// held up does not put the next off for over lookIntervalMax.
+	lookInterval    = time.Millisecond
+	lookShare       = 20
+	lookIntervalMax = 50 * time.Millisecond
 )
 
 // Lines holds a line for each contested key. It is safe for concurrent use.
@@ -87,7 +89,7 @@ func (l *Lines) Hold(loss Loss, owner any) bool {
 		return false
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	now := time.Now()
 	line := l.lineFor(loss, now)
 	if line == nil {
@@ -137,7 +139,7 @@ func (l *Lines) PlaceOf(key []byte, version int64) Place {
 		return Usual
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	n := l.lines[string(key)]
 	if n == nil || n.waiters.Len() == 0 {
 		return Usual
@@ -150,6 +152,25 @@ func (l *Lines) PlaceOf(key []byte, version int64) Place {
 	}
 	n.ahead++
 	return Ahead
+}
+
+// Won gives the next loser its turn at once, after an attempt that went Ahead has changed the key.
+// With thousands of lines the next look may be further off than a round trip.
+func (l *Lines) Won(key []byte) {
+	l.mu.Lock()
+	defer l.unlock()
+	if n := l.lines[string(key)]; n != nil {
+		l.follow(n, time.Now())
+	}
+}
+
+// unlock also passes on those that have been told.
+func (l *Lines) unlock() {
+	told := l.told
+	l.told = nil
+	if l.mu.Unlock(); len(told) > 0 {
+		l.Told(told)
+	}
 }
 
 // lineFor returns the line that the loser must join. Or it counts the loser as told, and returns nil.
@@ -232,18 +253,15 @@ func (l *Lines) tell(w *waiter) bool {
 func (l *Lines) tend() {
 	for pause, more := lookInterval, true; more; {
 		time.Sleep(pause)
+		l.mu.Lock()
 		began := time.Now()
-		var told []any
-		told, more = l.look(began)
-		if pause = max(lookInterval, lookShare*time.Since(began)); len(told) > 0 {
-			l.Told(told)
-		}
+		more = l.look(began)
+		pause = min(max(lookInterval, lookShare*time.Since(began)), lookIntervalMax)
+		l.unlock()
 	}
 }
 
-func (l *Lines) look(now time.Time) (told []any, more bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (l *Lines) look(now time.Time) (more bool) {
 	for key, n := range l.lines {
 		if n.waiters.Len() > 0 {
 			l.follow(n, now)
@@ -262,8 +280,7 @@ func (l *Lines) look(now time.Time) (told []any, more bool) {
 	if more = len(l.lines) > 0; !more {
 		l.lines, l.due, l.tending = nil, nil, false
 	}
-	told, l.told = l.told, nil
-	return told, more
+	return more
 }
 
 // waiters is a heap.Interface, with the first that is due on top.

@@ -160,3 +160,14 @@ func TestAFewAttemptsThatCanWinGoAheadAndTheRestAside(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNextLoserHearsOfAWinAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := hold(10, time.Second, nil)
+		h.version.Add(1)
+		if h.Won([]byte("k")); h.told.Load() != 1 {
+			t.Errorf("%d were told", h.told.Load())
+		}
+		time.Sleep(3 * waitMax)
+	})
+}
