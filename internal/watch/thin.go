@@ -99,7 +99,10 @@ func (p *pass) withValues(ctx context.Context, thin []entry.Record) []entry.Reco
 	if len(places) == 0 {
 		return records
 	}
-	loaded := slices.Clone(places)
+	loaded := make([]*entry.KeyValue, len(places))
+	for i, kv := range places {
+		loaded[i] = new(*kv) // a question that was put to a second peer may outlive the load
+	}
 	switch err := p.load(ctx, loaded); {
 	case err == nil:
 		for i, kv := range loaded {

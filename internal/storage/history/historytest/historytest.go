@@ -210,6 +210,13 @@ func (voter) Names() []string { return []string{"voter"} }
 
 func (v voter) Values(ctx context.Context, _ string, kvs []*entry.KeyValue) ([][]byte, error) {
 	err := wait.Sleep(ctx, time.Millisecond)
+	go func() { // as a question to a peer that is late does, it looks at them after the load has ended
+		for _, kv := range kvs {
+			if !kv.NeedsLoading() {
+				panic("historytest: a version has been modified that a peer was asked for")
+			}
+		}
+	}()
 	found := make([][]byte, len(kvs))
 	for i, kv := range kvs {
 		if kv.ModRevision > v.flushedRevision.Load() {
