@@ -43,7 +43,7 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 		e.must(err)
 		return granted.ID
 	}
-	revoked, expired := lease(1000), lease(1000)
+	revoked, expired := lease(1000), clientv3.NoLease
 	for _, put := range []struct {
 		by         *clientv3.Client
 		key, value string
