@@ -46,3 +46,20 @@ The last five rows are from a second sitting.
 - **We expected the log's own thread to be as cheap,** since the kernel's worker sleeps as often as that did. The whole machine saves 0.6 cores all the same, perhaps because all steps then run in one cache.
 - **Nothing moved the p99.** It is the broadcasts, which the generator reads, and the disk's stalls. [1131](1131-two-syncs-again.md) is about the log.
 - An idle loop that ran its readers itself switched threads a quarter more often than none, for its timer. So after a long sleep it hands the first reader over, which halves that.
+
+## At higher rates
+
+One build, with the loop and the delivery in place switched off and on. The machine and the command are as above, with `--rate`. The last row is `bench heartbeats --keys 100000 --duration 4s`.
+
+| three runs each | without | with |
+|---|---|---|
+| 7,000 a second: cores | 6.12, 6.18, 7.15 | **4.70, 4.83, 4.86** |
+| p50; p99, ms | 3.49 to 3.85; 9.2 to 11.3 | 3.60 to 4.04; 10.3 to 11.0 |
+| 18,000 a second: cores | 11.04, 11.31, 12.49 | **9.55, 9.57, 9.72** |
+| p50; p99, ms | 4.89 to 6.11; 11.4, 11.7, 46.7 | 5.36 to 6.10; 14.1, 16.4, 16.5 |
+| most small writes a second, in thousands | 196, 228, 232 | 220, 220, 230 |
+
+So the loop is no ceiling. It saves a fifth and a seventh of the CPU, and there it **costs** about a tenth of the median, and at 18,000 about 4 ms of the p99.
+We take that, because CPU is what the target lacks. A lower bound for standing aside would trade it back, and was not tried.
+
+With one core for each node and 2,500 writes a second, on a busy host, the median was 3.7 to 6.0 ms, against 18 to 62 without the loop. The p99 was 74 to 149, against 80 to 156.

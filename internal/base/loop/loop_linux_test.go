@@ -144,13 +144,15 @@ func TestPollingStopsWhileOthersNeedTheCore(t *testing.T) {
 			t.Fatal("a rare stall has stopped it")
 		}
 	}
-	now += time.Second
-	for polls := 0; !poll(3 * time.Millisecond); polls++ {
-		if polls > 4 {
-			t.Fatal("it goes on")
+	for _, c := range []struct{ calm, pause time.Duration }{{time.Second, pollPause}, {0, 2 * pollPause}, {0, 4 * pollPause}, {time.Minute, pollPause}} {
+		now += c.calm
+		for polls := 0; !poll(3 * time.Millisecond); polls++ {
+			if polls > 4 {
+				t.Fatal("it goes on")
+			}
 		}
-	}
-	if now += pollPause; poll(time.Microsecond) {
-		t.Fatal("it does not begin again")
+		if now += c.pause; now != w.pausedUntil || poll(time.Microsecond) {
+			t.Fatalf("the pause is %v, and not %v", w.pause, c.pause)
+		}
 	}
 }

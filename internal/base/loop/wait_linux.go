@@ -22,9 +22,11 @@ const (
 	coresMin = 8
 	// A poll that takes over slowPoll has waited for its core, which a thread that slept would have got back sooner.
 	// Once a tenth of the time has gone that way, and at least lostMax, it stops for pollPause.
-	slowPoll  = 2 * time.Millisecond
-	lostMax   = 10 * time.Millisecond
-	pollPause = time.Second
+	// If that happens again at once the pause doubles, since each try costs a node on a crowded machine a few slices.
+	slowPoll     = 2 * time.Millisecond
+	lostMax      = 10 * time.Millisecond
+	pollPause    = time.Second
+	pollPauseMax = time.Minute
 
 	// crowdInterval is the time between two looks at whether Go has idle processors.
 	crowdInterval = time.Millisecond
@@ -41,6 +43,7 @@ type waiter struct {
 	lastWait   time.Duration
 
 	lost                time.Duration // to slow polls, lately
+	pause               time.Duration // the last
 	lostAt, pausedUntil time.Duration // since epoch
 
 	crowded    bool
@@ -87,9 +90,14 @@ func (w *waiter) notePoll(now, took time.Duration) {
 	}
 	// One long wait may have been the host's doing.
 	w.lost, w.lostAt = max(0, w.lost-(now-w.lostAt)/10)+min(took, lostMax/2), now
-	if w.lost >= lostMax {
-		w.pausedUntil = now + pollPause
+	if w.lost < lostMax {
+		return
 	}
+	if now-w.pausedUntil > pollPause {
+		w.pause = 0
+	}
+	w.pause = min(max(2*w.pause, pollPause), pollPauseMax)
+	w.pausedUntil = now + w.pause
 }
 
 // mayKeepProcessor is asked before each wait. It gives other goroutines their turn, if they lack one.
