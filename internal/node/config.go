@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/stray"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/setting"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/process/fastclose"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
@@ -138,6 +139,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, p.LeaderTimeoutMin())
 	case p.Periods.OutageLease < 0:
 		return fmt.Errorf("--outage-lease %v: must not be negative", p.Periods.OutageLease)
+	case p.Periods.OutageLease > setting.OutageLeaseMax:
+		return fmt.Errorf("--outage-lease %v: must be a hundred years at most", p.Periods.OutageLease)
 	case p.FlushInterval <= 0:
 		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
 	case c.MemoryBytes != 0 && c.MemoryBytes < memoryBytesMin:

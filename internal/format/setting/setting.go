@@ -29,6 +29,9 @@ const (
 	Count
 )
 
+// OutageLeaseMax can be added to any clock's time without an overflow.
+const OutageLeaseMax = 100 * 365 * 24 * time.Hour
+
 var names = [Count]string{"replicas", "retention", "restore-period", "delete-grace", "outage-lease", "quota-backend-bytes", "log-level"}
 
 func (n Name) String() string { return names[n] }
@@ -74,6 +77,9 @@ func (n Name) parse(text string) (int64, error) {
 	period, err := time.ParseDuration(text)
 	if err != nil || period < 0 {
 		return 0, errors.New("write a period as in 90s, 30m or 168h; the largest unit is the hour")
+	}
+	if n == OutageLease && period > OutageLeaseMax {
+		return 0, errors.New("give a hundred years at most")
 	}
 	return int64(period), nil
 }

@@ -38,6 +38,13 @@ func TestAWrongArgumentIsNamed(t *testing.T) {
 	}
 }
 
+// The leader adds it to its clock. An overflow would end its read lease as an outage begins.
+func TestAnOutageLeaseThatWouldOverflowIsRefused(t *testing.T) {
+	if _, err := OutageLease.Parse("2562047h"); err == nil {
+		t.Error("it was taken")
+	}
+}
+
 func TestAnImpossibleOrUnknownSettingIsNotDecoded(t *testing.T) {
 	for _, b := range [][]byte{Values{}.With(Replicas, 0).Append(nil), Values{}.With(Retention, -1).Append(nil), {0x80, 1}, {2}} {
 		r := codec.NewReader(b)
