@@ -49,6 +49,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [1110](1110-no-collapse-after-a-stall.md) No collapse after a stall
 - [1111](1111-a-slow-leader-hands-over.md) A slow leader hands over
 - [1081](1081-who-is-doing-it.md) Who is doing it: a meter that runs only while somebody looks
+- [1160](1160-limits-on-tenants.md) Limits on tenants: sizes at the leader, rates at the nodes, and a reserve
 - [1180](1180-settings-while-it-runs.md) Settings change while the cluster runs: an override in the log
 - [1181](1181-who-changed-it.md) Who changed it, and taking one user's writes back
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
