@@ -96,8 +96,9 @@ func run(ctx context.Context) error {
 			running.Wait()
 		}
 	}
-	// Work that goes by no clock need not wait for the other builds.
-	for _, group := range [][]*pool{pools[:1], pools[1:]} {
+	// Work that goes by no clock need not wait for the other builds. Nor need anything wait for the last pool's, which are for other platforms.
+	last := len(pools) - 1
+	for _, group := range [][]*pool{pools[:1], pools[1:last], pools[last:]} {
 		jobs, err := prepare(ctx, rows, group)
 		if err != nil {
 			return err

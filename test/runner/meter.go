@@ -10,6 +10,9 @@ import (
 // meterInterval is long enough for the kernel's ticks of 10 ms to give a fair reading.
 const meterInterval = 250 * time.Millisecond
 
+// meterMemory is the time over which readings are averaged. A machine that is too busy still has lulls, and a job that starts in one stays.
+const meterMemory = 3 * time.Second
+
 // A meter tells how busy some cores are, leaving out work of low priority.
 type meter struct {
 	cores []string
@@ -17,12 +20,13 @@ type meter struct {
 	at          time.Time
 	coreSeconds float64 // that had been used by then
 	reading     float64
+	average     float64
 }
 
-// busy returns how many of the cores were in use between the last two readings, or 0 if the kernel does not say.
+// busy returns how many of the cores were in use between the last two readings, or lately if that is more, or 0 if the kernel does not say.
 func (m *meter) busy() float64 {
 	if time.Since(m.at) < meterInterval {
-		return m.reading
+		return max(m.reading, m.average)
 	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -38,6 +42,8 @@ func (m *meter) busy() float64 {
 		c := stat.CPU[number]
 		used += c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal
 	}
-	m.at, m.coreSeconds, m.reading = time.Now(), used, (used-m.coreSeconds)/time.Since(m.at).Seconds()
-	return m.reading
+	took := time.Since(m.at).Seconds()
+	m.at, m.coreSeconds, m.reading = time.Now(), used, (used-m.coreSeconds)/took
+	m.average += (m.reading - m.average) * min(1, took/meterMemory.Seconds())
+	return max(m.reading, m.average)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,8 +34,13 @@ const (
 	jobsPerCoreMax = 8
 	// reservedLoad is -load for the reserved cores, whose few jobs are steady.
 	reservedLoad = 0.85
-	// startGap keeps long jobs, which are busiest as their clusters start, from all starting at once.
-	startGap = 100 * time.Millisecond
+	// onlineNice puts the online pool after all but the idle one.
+	onlineNice = 10
+	// The next job starts after a long one by this share of its time, or startGapMax. The meter has then seen what that takes.
+	startGapShare = 60
+	startGapMax   = 2 * time.Second
+	// weightMax bounds how many equal shares of a busy machine one job gets.
+	weightMax = 4
 )
 
 //go:embed isolate.sh
@@ -77,14 +84,29 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 		{"shared", load * float64(len(shared)), mebibytes * 3 / 4, isolated(shared), shared},
 		{"reserved", reservedLoad * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
 		{"confined", load * float64(len(confined)), mebibytes / 4, append(nice(5), isolated(confined)...), nil},
-		{"online", 1, mebibytes / 8, append(nice(10), "taskset", "--cpu-list", strings.Join(shared, ",")), nil},
+		{"online", 1, mebibytes / 8, append(nice(onlineNice), "taskset", "--cpu-list", strings.Join(shared, ",")), nil},
 	}, nil
 }
 
 // nice returns a wrapper that lowers a job's priority. Linux may share the cores equally among sessions, whatever their
 // processes' priority, so the session's is lowered too. That can be refused, at some cost to the other jobs' speed.
 func nice(by int) []string {
-	return []string{"nice", "-n", strconv.Itoa(by), "sh", "-c", fmt.Sprintf(`echo %d 2>/dev/null >/proc/self/autogroup; exec "$@"`, by), "nice"}
+	return append([]string{"nice", "-n", strconv.Itoa(by)}, niceSession(by)...)
+}
+
+func niceSession(by int) []string {
+	return []string{"sh", "-c", fmt.Sprintf(`echo %d 2>/dev/null >/proc/self/autogroup; exec "$@"`, by), "nice"}
+}
+
+// wrapperFor gives a job of a watched pool a share of the cores in proportion to its booking. With only an equal
+// share, one that needs three cores would be the first to run out of time.
+func (p *pool) wrapperFor(j *job) []string {
+	if p.watched == nil {
+		return p.wrapper
+	}
+	const weightPerStep = 1.25 // of nice, in Linux
+	steps := math.Log(min(max(j.expected.cores(), 1), weightMax)) / math.Log(weightPerStep)
+	return slices.Concat(niceSession(-int(math.Round(steps))), p.wrapper)
 }
 
 // run starts the jobs in order, each when there is room for it, and returns when all have ended.
@@ -111,12 +133,12 @@ func (p *pool) run(ctx context.Context, jobs []*job, ended func(*job)) {
 		running.Go(func() {
 			defer room.Release(share)
 			defer booked.Add(-share)
-			if j.run(ctx, p.wrapper); ctx.Err() == nil {
+			if j.run(ctx, p.wrapperFor(j)); ctx.Err() == nil {
 				ended(j)
 			}
 		})
 		if j.expected.seconds >= longSeconds {
-			time.Sleep(startGap)
+			time.Sleep(min(time.Duration(j.expected.seconds*float64(time.Second))/startGapShare, startGapMax))
 		}
 	}
 	running.Wait()

@@ -126,7 +126,11 @@ func (r row) prepare(ctx context.Context) ([]*job, error) {
 }
 
 func (r row) build(ctx context.Context, env ...string) error {
-	cmd := command(ctx, "bash", "-c", r.command)
+	line := []string{"bash", "-c", r.command}
+	if r.pool == "online" { // which is built while the other pools run
+		line = append(nice(onlineNice), line...)
+	}
+	cmd := command(ctx, line...)
 	cmd.Env = append(os.Environ(), env...)
 	start := time.Now()
 	if output, err := cmd.CombinedOutput(); err != nil {
@@ -165,10 +169,12 @@ func collect(into, binary string, args []string) error {
 		name, _, _ := strings.Cut(variable, "=")
 		return name == collectVariable || name == "GOFLAGS" || name == "GOTMPDIR"
 	})
-	var pattern string
+	var pattern, skipped string
 	for _, arg := range args {
 		if value, ok := strings.CutPrefix(arg, "-test.run="); ok {
 			pattern = value
+		} else if value, ok := strings.CutPrefix(arg, "-test.skip="); ok {
+			skipped = value
 		}
 	}
 	list := exec.Command(kept, append(args, "-test.list="+cmp.Or(pattern, "."))...)
@@ -178,6 +184,9 @@ func collect(into, binary string, args []string) error {
 		return fmt.Errorf("list the tests of %s: %w", in.Dir, err)
 	}
 	in.Tests = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*$`).FindAllString(string(listed), -1)
+	if skipped != "" { // which a list ignores
+		in.Tests = slices.DeleteFunc(in.Tests, regexp.MustCompile(skipped).MatchString)
+	}
 	encoded, err := json.Marshal(in)
 	if err != nil {
 		return err
