@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +22,8 @@ func TestARestoreToATimeLeavesOutAWriteThatCommittedOnlyLater(t *testing.T) {
 func TestARestoreToATimeLeavesOutSeveralWritesThatWaitedTogether(t *testing.T) {
 	restoreToAStall(t, "a", "b", "c")
 }
+
+var liveFollower = regexp.MustCompile(`(?m)^cairn_follower_live\{.*\} 1$`)
 
 // restoreToAStall deletes a key, and puts those others, while nothing can commit.
 func restoreToAStall(t *testing.T, others ...string) {
@@ -51,6 +55,14 @@ func restoreToAStall(t *testing.T, others ...string) {
 	for _, n := range s.Others(leader) {
 		n.Resume()
 	}
+	// With the bucket back, a follower that had yet to hear the leader could take over. The time would then rightly be refused.
+	s.must(cluster.Await(s.ctx, "both followers to answer", func(ctx context.Context) error {
+		metrics, err := leader.Get(ctx, "/metrics")
+		if err == nil && len(liveFollower.FindAll(metrics, -1)) < 2 {
+			err = errors.New("one is silent")
+		}
+		return err
+	}))
 	reconnect()
 	s.writeSome("later")
 	said, err := s.cairn("", "restore", "--time", then.Format(time.RFC3339Nano), "--to", "file://"+t.TempDir()+"/drill")
