@@ -6,6 +6,7 @@ package gctuner
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -136,31 +137,46 @@ const (
 	// busyIntervals is longer than a collection, which fills every processor.
 	busyIntervals = 5
 	idleIntervals = 25
+	// saturated is the share of the processors beyond which the cores that a load uses do not show how many it wants.
+	saturated = 0.85
 )
 
-// processors keeps GOMAXPROCS at a few times what the load needs. The collector
-// marks on every processor that is idle, and the more there are, the longer
-// requests wait while it does: see journal/03-the-slowest-writes.md.
+// processors keeps GOMAXPROCS a few above what the load needs. The collector marks on every processor
+// that is idle, and the more there are, the longer requests wait while it does: see journal/03-the-slowest-writes.md.
+// Go also spends more on waking them: see journal/1122-as-many-processors-as-the-load-needs.md.
 type processors struct {
 	limit, current int
 	busy           int     // intervals in a row
+	least          float64 // of their cores
 	intervals      int     // since the last look at the mean
 	cores          float64 // their sum
 }
 
+// needed returns the processors at which so many cores begin to count as busy.
+func needed(cores float64) float64 { return max(cores/0.7, cores+headroom) }
+
+// fitting leaves one more, so that a load which wavers changes nothing.
+func fitting(cores float64) int { return max(int(math.Ceil(needed(cores)))+1, processorsMin) }
+
 // adjust takes the cores used in the last interval, and reports whether now has changed.
 func (p *processors) adjust(cores float64) bool {
 	before := p.current
+	if p.busy == 0 || cores < p.least {
+		p.least = cores
+	}
 	p.busy, p.intervals, p.cores = p.busy+1, p.intervals+1, p.cores+cores
-	if cores < min(0.7*float64(p.current), float64(p.current)-headroom) {
+	if needed(cores) < float64(p.current) {
 		p.busy = 0
 	}
+	set := func(n int) { *p = processors{limit: p.limit, current: min(n, p.limit)} }
 	switch {
+	case p.busy >= busyIntervals && p.least >= saturated*float64(p.current):
+		set(2 * p.current)
 	case p.busy >= busyIntervals:
-		*p = processors{limit: p.limit, current: min(2*p.current, p.limit)}
+		set(fitting(p.least))
 	case p.intervals < idleIntervals:
-	case p.cores/idleIntervals < 0.17*float64(p.current):
-		*p = processors{limit: p.limit, current: max(p.current/2, processorsMin)}
+	case fitting(p.cores/idleIntervals) <= max(p.current*3/4, processorsMin):
+		set(max(p.current/2, fitting(p.cores/idleIntervals)))
 	default:
 		p.intervals, p.cores = 0, 0
 	}

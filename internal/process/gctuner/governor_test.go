@@ -14,8 +14,10 @@ func TestProcessorsFollowTheLoadButNotACollection(t *testing.T) {
 		{"a collection", processorsMin, busyIntervals - 1, processorsMin},
 		{"a light load", 2, 1, processorsMin},
 		{"another collection", processorsMin, busyIntervals - 1, processorsMin},
-		{"a load of 5 cores", 5, 5 * idleIntervals, 16},
+		{"a load of 5 cores", 5, 5 * idleIntervals, 11},
 		{"a storm", 48, 3 * busyIntervals, 48},
+		{"that load again", 5, 5 * idleIntervals, 12},
+		{"a light load", 2, 2 * idleIntervals, processorsMin},
 	} {
 		for range phase.intervals {
 			p.adjust(min(phase.cores, float64(p.current)))
