@@ -434,6 +434,8 @@ Each is true of the commits that it names.
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
 - [1151](1151-renewals-wait-for-company.md) Renewals wait for company
 - [1120](1120-the-whole-target-on-nine-machines.md) The whole target on nine machines
+- [1121](1121-followers-upload-the-chunks.md) Followers upload the chunks
+- [1122](1122-as-many-processors-as-the-load-needs.md) As many processors as the load needs
 - [1100](1100-three-copies.md) The leader sends about three copies
 - [1101](1101-keeping-a-laggard.md) The log waits for a laggard, and the writes do not
 - [1102](1102-only-the-values-that-it-watches.md) A light node gets only the values that it watches
