@@ -11,3 +11,5 @@ One machine of 32 cores holds neither the target's 40 GB nor its processes ([108
 3. **Does the rate hold for ten minutes with compactions, snapshots and a list, and through a kill, a silent leader, a lost zone and a power cut?**
 
 Ten minutes put about 140 GB in the bucket, so the last run needs eight small machines for it.
+
+The first attempt at question 3 was given up after a minute at the full rate, when the hosts withheld half of two voters' time. The second asks it at the rate that the machines' floor allows.
