@@ -18,9 +18,9 @@ start() {
 	echo $! >"$RESULTS/$1.pid"
 }
 
-# load NAME NUMBER FLAG... plays one generator's share of the target.
+# load NAME NUMBER FLAG... plays one generator's share of the target. One that falls behind would otherwise grow to 20 GB.
 load() {
-	start "$1" bench load --target --stock-client=false --scale "$(awk "BEGIN { print 10 / $GENERATORS }")" --prefix "/g$2/" --seed "$2" \
+	GOMEMLIMIT=8GiB start "$1" bench load --target --stock-client=false --scale "$(awk "BEGIN { print 10 / $GENERATORS }")" --prefix "/g$2/" --seed "$2" \
 		--patience 5m --trace "$RESULTS/$1.trace" "${@:3}"
 }
 
