@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/internal/base/period"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
@@ -37,7 +38,7 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		return at, nil
 	}
 	if span, relative := strings.CutSuffix(strings.ToLower(strings.Join(strings.Fields(text), "")), "ago"); relative {
-		span, _ = respellDuration(spelledUnit.ReplaceAllString(span, "$1$2$3$4$5")) // what it refuses does not parse
+		span, _ = period.Respell(spelledUnit.ReplaceAllString(span, "$1$2$3$4$5")) // what it refuses does not parse
 		if ago, err := time.ParseDuration(span); err == nil && ago >= 0 {
 			return now.Add(-ago), nil
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cairn-kv/cairn/internal/base/address"
+	"github.com/cairn-kv/cairn/internal/base/period"
 )
 
 // acceptCommonSpellings has every flag of cmd and its subcommands take durations and addresses as etcd's and
@@ -21,7 +21,7 @@ func acceptCommonSpellings(cmd *cobra.Command) {
 	wrap := func(f *pflag.Flag) {
 		switch {
 		case f.Value.Type() == "duration":
-			f.Value = respelled{f.Value, respellDuration}
+			f.Value = respelled{f.Value, period.Respell}
 		case f.Name == "auth-token-ttl":
 			f.Value = respelled{f.Value, respellSeconds}
 		case strings.HasSuffix(f.Name, "listen") && f.Value.Type() == "string", strings.HasSuffix(f.Name, "advertise"), f.Name == "endpoints":
@@ -55,31 +55,12 @@ func (r respelled) Set(text string) error {
 	return r.Value.Set(text)
 }
 
-var daysOrWeeks = regexp.MustCompile(`[\d.]+[dw]`)
-
-func respellDuration(text string) (string, error) {
-	text = daysOrWeeks.ReplaceAllStringFunc(text, func(part string) string {
-		n, err := strconv.ParseFloat(part[:len(part)-1], 64)
-		if err != nil {
-			return part
-		}
-		if strings.HasSuffix(part, "w") {
-			n *= 7
-		}
-		return strconv.FormatFloat(24*n, 'f', -1, 64) + "h"
-	})
-	if _, err := time.ParseDuration(text); err != nil {
-		return "", errors.New("write a duration with its unit, as in 250ms, 15s, 5m, 2h or 7d")
-	}
-	return text, nil
-}
-
 // respellSeconds is for a flag that etcd takes in seconds.
 func respellSeconds(text string) (string, error) {
 	if _, err := strconv.Atoi(text); err == nil {
 		return text, nil
 	}
-	text, _ = respellDuration(text)
+	text, _ = period.Respell(text)
 	d, err := time.ParseDuration(text)
 	if err != nil || d%time.Second != 0 {
 		return "", errors.New("write whole seconds, as in 300 or 5m")

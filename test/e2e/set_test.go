@@ -29,7 +29,7 @@ func TestSettingsChangeWithoutARestartAndOutliveOne(t *testing.T) {
 	proxy, err := c.AddClientProxy(ctx, c.Endpoints())
 	must(t, err)
 	via := "--endpoints=" + proxy.ClientAddress
-	for wrong, want := range map[string]string{"quota-backend-bytes=8": "no room", "replicas=5": "3 nodes that are running", "delete-grace=1d": "168h"} {
+	for wrong, want := range map[string]string{"quota-backend-bytes=8": "no room", "replicas=5": "3 nodes that are running", "delete-grace=5": "with its unit"} {
 		if out := refusalOf(t, "set", via, "retention=1s", wrong); !strings.Contains(out, want) {
 			t.Errorf("%s: %s", wrong, out)
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/period"
 	"github.com/cairn-kv/cairn/internal/base/size"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
@@ -74,14 +75,15 @@ func (n Name) parse(text string) (int64, error) {
 		}
 		return 0, errors.New("use debug, info, warn or error")
 	}
-	period, err := time.ParseDuration(text)
-	if err != nil || period < 0 {
-		return 0, errors.New("write a period as in 90s, 30m or 168h; the largest unit is the hour")
+	text, err := period.Respell(text)
+	length, _ := time.ParseDuration(text)
+	switch {
+	case length < 0:
+		err = errors.New("it must not be negative")
+	case n == OutageLease && length > OutageLeaseMax:
+		err = errors.New("give a hundred years at most")
 	}
-	if n == OutageLease && period > OutageLeaseMax {
-		return 0, errors.New("give a hundred years at most")
-	}
-	return int64(period), nil
+	return int64(length), err
 }
 
 // Format returns text that Parse reads as value.
@@ -126,8 +128,8 @@ func (v Values) With(n Name, value int64) Values {
 // Over returns s with the values that v has in place of its own.
 func (v Values) Over(s head.Settings) head.Settings {
 	s.Replicas = int(v.Or(Replicas, int64(s.Replicas)))
-	for n, period := range periodsOf(&s) {
-		*period = time.Duration(v.Or(Retention+Name(n), int64(*period)))
+	for n, length := range periodsOf(&s) {
+		*length = time.Duration(v.Or(Retention+Name(n), int64(*length)))
 	}
 	return s
 }
@@ -139,8 +141,8 @@ func InForce(h *head.Head) Values {
 	if !h.Keep.Decided {
 		return v
 	}
-	for n, period := range periodsOf(&s) {
-		v = v.With(Retention+Name(n), int64(*period))
+	for n, length := range periodsOf(&s) {
+		v = v.With(Retention+Name(n), int64(*length))
 	}
 	return v
 }

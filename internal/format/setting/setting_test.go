@@ -10,7 +10,7 @@ import (
 )
 
 func TestAChangeIsReadAsTypedAndSurvivesItsEncoding(t *testing.T) {
-	c, err := ParseChange([]string{"--retention= 24h ", "restore-period=0", "replicas=5", "quota-backend-bytes=1.5 GiB", "log-level=DEBUG"}, []string{"delete-grace"})
+	c, err := ParseChange([]string{"--retention= 1d ", "restore-period=0", "replicas=5", "quota-backend-bytes=1.5 GiB", "log-level=DEBUG"}, []string{"delete-grace"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,8 +28,8 @@ func TestAChangeIsReadAsTypedAndSurvivesItsEncoding(t *testing.T) {
 
 func TestAWrongArgumentIsNamed(t *testing.T) {
 	for arguments, want := range map[string]string{
-		"retention 24h": "NAME=VALUE", "retension=1h": "no setting", "=1h": "no setting", "retention=": "168h", "retention=7d": "168h", "retention=24": "168h",
-		"retention=-1h": "168h", "replicas=0": "1 to 9", "replicas=10": "1 to 9", "quota-backend-bytes=0": "above 0", "quota-backend-bytes=8g": "8Gi",
+		"retention 24h": "NAME=VALUE", "retension=1h": "no setting", "=1h": "no setting", "retention=": "with its unit", "retention=24": "with its unit",
+		"retention=-1h": "negative", "replicas=0": "1 to 9", "replicas=10": "1 to 9", "quota-backend-bytes=0": "above 0", "quota-backend-bytes=8g": "8Gi",
 		"log-level=info+2": "debug, info", "retention=1h retention=2h": "twice", "outage-lease=1h": "twice", "log-level=\x1b[2J": `\x1b[2J`,
 	} {
 		if _, err := ParseChange(strings.Fields(arguments), []string{"outage-lease"}); err == nil || !strings.Contains(err.Error(), want) {
