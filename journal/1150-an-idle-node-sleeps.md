@@ -22,12 +22,13 @@ Each row below is from clusters that ran side by side for 10 to 15 s on a busy m
 |---|---|---|---|
 | the beat, and `Machine.Rest` | 229, in 6,700 wake-ups a second | 96, in 1,800 | 35 |
 | (the loop of 1130 then came, with a watchdog) | 91 | 116 | 54 |
+| that watchdog looks on the beat while the loop is idle | 120, 118 | 105, 100 | |
 | reading the lease clock without telling Go's scheduler | 90 | 83 | 51 |
 | *not kept:* one processor | 84 | 66 | 48 |
 | *not kept:* every chore at most once a second, as a bound | 84 | 71 | 48 |
 | *not kept:* chores only on every other beat | 83 | 91 | 51 |
 
-Of the 2,200 wake-ups that were then left, 1,000 were Go's monitor, which polls every 20 µs once a system call has woken it. 375 were the poller, and 350 threads that had been woken to look for work.
+On a quiet machine the result is 91, against 232 for v0.4.0 and 43 for etcd. Of the 2,200 wake-ups of one busy run, 1,000 were Go's monitor, which polls every 20 µs once a system call has woken it. 375 were the poller, and 350 threads that had been woken to look for work.
 
 What remains is mostly the heartbeats: 225 messages a second among three nodes, where etcd sends 40. They are what lets a silent node be noticed in 200 ms, where etcd takes a second or more. Fewer would slow a failover, so they stay.
 One processor would slow the first burst of load after a lull, and every failover of an idle cluster.
@@ -57,6 +58,8 @@ Milliseconds from the fault until a put through a follower is confirmed, with ev
 | the look for damage: three listings each 30 s, and some gets | $1.35 | $1.35 |
 | three records, each minute | $0.65 | $0.65 |
 | the look at the identity, each 45 s | $0.65 | $0.36 |
+
+Those are sums. Runs of three or four minutes measured $7.89 and $5.24.
 
 A false 404 only delays such a poll by one round, so `bucket.AsPoll` takes the store's first word.
 

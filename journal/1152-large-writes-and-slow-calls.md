@@ -45,4 +45,6 @@ So the window, our first guess, is not the cause. The remedy is to store such a 
 
 ## Other calls
 
-The rows that [771](771-four-calls-slower-than-etcds.md) left are slower for the promises that they keep, and nothing was changed for them.
+The rows that [771](771-four-calls-slower-than-etcds.md) left are slower for the promises that they keep, and nothing was changed for them. A whole run on 32 cores had 25 of 156 rows slower than etcd's, 19 of them by over a tenth.
+
+A lock could try its write without the linearizable read. That is under a tenth of a lock and its unlock, and a node that lags would then refuse a caller who has just unlocked elsewhere. Not built.
