@@ -21,6 +21,26 @@ The worst was one of test/upgrade: thirteen clusters with the race detector, in 
 | Three mistakes that only one seed in 1,000 to 17,000 caught are caught by stories, with the same verdicts. | 460 core-seconds of those 590, and again after each change that moves the seeds. |
 | Under `-short` the simulation tells one variant of each story. Its own stage still tells all. | The README's command: from 300 to 200 core-seconds in that package, of 695 in all. |
 
+## The first whole run
+
+It took 1,401 s and 30,850 core-seconds beside the builds, with some 400 more tests. So the goal of 900 s is missed, and no schedule can reach it:
+the tests had only about 26 of the 32 cores, and the rest went to the host and to interrupts. All pools waited 239 s for the builds, and half of that was for the release's, with a cold cache.
+
+The guess that the stories' pool now had room was wrong for its first ten minutes. Costs from a starved run are too low, and the meter admitted a long job in any lull of 250 ms.
+
+| cores at the usual priority | threads that waited for one | the wait before each turn |
+|---|---|---|
+| 17 to 24, in the first ten minutes | 95 to 570 | 0.7 to 1.8 ms |
+| 15 to 18, afterwards | 33 to 62 | 0.2 to 0.3 ms |
+
+Two tests of test/e2e ran out of their two minutes then, under the race detector. They had taken 117 and 120 s in the run before, and take 60 s with the cores that they want.
+These changes followed. No whole run has measured them one by one.
+
+- Those two tests run on the reserved cores, one at a time.
+- The meter goes by the last three seconds too, and long jobs start up to two seconds apart.
+- A job's session has a weight in proportion to its booking.
+- The release is built last, at a low priority, while the other pools run.
+
 ## What was tried and left
 
 | idea | result |
