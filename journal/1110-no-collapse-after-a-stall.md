@@ -38,6 +38,9 @@ The rest is the hottest keys, which drain at one write in a round trip, and a lo
 With all three nodes paused, single runs went both ways: 7.5 s against 5 before with the plain client, and 8 s against 10 through package `client`. Most of those had a takeover, because every stream timed out as the nodes woke. A stream's timeout now leaves the process's own pause out.
 A follower that is paused costs users of package `client` next to nothing, since they leave it.
 
+On nine machines the median was then back 5 s after a gap of 0.6 s, but the hottest keys took 15 to 25 s. One cause was plain: a line heard of a change only at the next look, and with thousands of lines those were tens of milliseconds apart.
+A node whose own attempt wins now tells the next loser at once. That has no figure of its own. With values of up to 256 KB, 3,000 writes a second and a pause of 3 s, the build before it recovered in 14 s once and not at all once, and the build with it had 400 to 700 writes left after 16 s.
+
 ## Late, and not one too many
 
 A write whose deadline was near was told `too many requests` unless writes had stopped at that very moment. A floor of half a second under every deadline hid that only for short ones.

@@ -3,7 +3,9 @@ package faults
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,10 +23,10 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 	tr := begin(t, setup{flags: []string{"--leader-timeout", "3s"}})
 	disperse := tr.crowd()
 	for range 3 {
-		leader, before := tr.leader(), tr.load.Overloads()
+		leader, before := tr.leader(), tr.turnedAway()
 		stalls := 0
 		tr.must(cluster.Await(tr.patience(), "a write to be turned away", func(context.Context) error {
-			if tr.load.Overloads() > before {
+			if tr.turnedAway() > before {
 				return nil
 			}
 			for _, address := range tr.cluster.Endpoints() {
@@ -47,6 +49,23 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 	}
 	disperse()
 	tr.end()
+}
+
+// turnedAway returns how many of the leaders' refusals have reached the nodes that their clients asked.
+func (tr *trial) turnedAway() (writes int) {
+	for _, n := range tr.cluster.Nodes() {
+		tr.must(cluster.Await(tr.patience(), "the metrics", func(ctx context.Context) error {
+			metrics, err := n.Get(ctx, "/metrics")
+			found := regexp.MustCompile(`(?m)^cairn_queue_dropped_total\{reason="leader"\} (.*)`).FindSubmatch(metrics)
+			if found == nil {
+				return errors.Join(err, errors.New("they lack that count"))
+			}
+			count, err := strconv.ParseFloat(string(found[1]), 64)
+			writes += int(count)
+			return err
+		}))
+	}
+	return writes
 }
 
 // crowd keeps each node sending the leader transactions that are slow to decide.

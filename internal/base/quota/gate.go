@@ -66,6 +66,8 @@ type GateStats struct {
 	Waited     time.Duration // by all that have passed
 	// Refused writes were beyond their callers' shares in an overload, and Expired ones waited until their deadlines.
 	Refused, Expired int64
+	// TurnedAway writes had passed. The Gate's user counts those.
+	TurnedAway int64
 }
 
 // A Ticket is one write at a Gate. It must not be copied once it has entered.

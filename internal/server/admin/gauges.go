@@ -164,7 +164,7 @@ func (out emitter) queue(q quota.GateStats) {
 	out.gauge("queue_window", "The cost of the writes that may be under way at once, in small puts.", float64(q.Window))
 	out.gauge("queue_overloaded", "1 while writes beyond their callers' shares are refused at once.", oneIf(q.Overloaded))
 	out.emit(prometheus.CounterValue, "queue_wait_seconds_total", "How long writes have waited for their turns, all together.", q.Waited.Seconds(), nil)
-	for reason, writes := range map[string]int64{"overload": q.Refused, "deadline": q.Expired} {
+	for reason, writes := range map[string]int64{"overload": q.Refused, "deadline": q.Expired, "leader": q.TurnedAway} {
 		out.emit(prometheus.CounterValue, "queue_dropped_total", "Writes that were refused without having had their turn.", float64(writes), prometheus.Labels{"reason": reason})
 	}
 }

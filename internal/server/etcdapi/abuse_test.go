@@ -215,7 +215,7 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 			if n := arrived.Load(); n > calls/2 {
 				t.Fatalf("%d were submitted at once", n)
 			}
-			if err := <-ended; !tooMany(err) && !requestid.IsRefused(err) {
+			if err := <-ended; !requestid.IsRefused(err) {
 				t.Error("one that waited in vain:", err)
 			}
 			must(kv.Put(t.Context(), putOf("cheap")))

@@ -128,9 +128,10 @@ type Server struct {
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
 
-	warnings     rate.Sometimes // keeps strangers from filling the log
-	gate         *quota.Gate
-	snapshotting sync.Mutex // bounds what slow clients of Snapshot hold to one copy of the store
+	warnings        rate.Sometimes // keeps strangers from filling the log
+	gate            *quota.Gate
+	turnedAwayLater atomic.Int64 // writes that had passed it
+	snapshotting    sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
 
 	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }

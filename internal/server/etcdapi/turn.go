@@ -31,7 +31,11 @@ func (s *Server) newGate() *quota.Gate {
 }
 
 // QueueStats returns the state of the queue in which writes wait their turn.
-func (s *Server) QueueStats() quota.GateStats { return s.gate.Stats() }
+func (s *Server) QueueStats() quota.GateStats {
+	stats := s.gate.Stats()
+	stats.TurnedAway = s.turnedAwayLater.Load()
+	return stats
+}
 
 func (s *Server) writesHaveStopped() bool {
 	_, stopped := s.options.Trouble()
@@ -93,6 +97,9 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 
 // turnedAway returns the outcome of a write that has never had its turn, here or at the leader.
 func (s *Server) turnedAway(t *quota.Ticket) (store.Result, error) {
+	if !t.Dropped() {
+		s.turnedAwayLater.Add(1)
+	}
 	if s.isNoOverload(t) {
 		return store.Result{}, fmt.Errorf("%w: %w", store.ErrRefused, context.DeadlineExceeded)
 	}

@@ -91,17 +91,49 @@ func TestAWriteThatWaitsUntilItsDeadlineWhileNoneIsServedIsNotOneTooManyAndIsNev
 	eventually(t, "writes wait", func() bool {
 		return f.server.QueueStats().Waiting > calls/3 && f.server.Usage()[quota.Streams].Held == calls
 	})
-	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	if err := failure(f.kv().Put(brief, putOf("late"))); tooMany(err) || !requestid.IsRefused(err) && status.Code(err) != codes.DeadlineExceeded {
-		t.Error(err)
-	}
+	eventually(t, "it is refused in time", func() bool { // which on a busy machine may take several tries
+		brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		err := failure(f.kv().Put(brief, putOf("late")))
+		if !requestid.IsRefused(err) && status.Code(err) != codes.DeadlineExceeded {
+			t.Fatal(err)
+		}
+		return requestid.IsRefused(err)
+	})
 	eventually(t, "the node has let go of it", func() bool { return f.server.Usage()[quota.Streams].Held <= calls })
 	release()
 	eventually(t, "all are answered", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
 	if submitted.Load() > 0 {
 		t.Error("it was submitted")
 	}
+}
+
+func TestAWriteThatWaitsUntilItsDeadlineBehindOthersIsOneTooMany(t *testing.T) {
+	t.Parallel()
+	const callers = 3000
+	node, turn := apitest.NewNode(t), make(chan struct{}, 1)
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		select {
+		case turn <- struct{}{}:
+			time.Sleep(20 * time.Millisecond)
+			<-turn
+		case <-t.Context().Done():
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	for range callers {
+		go func() {
+			for t.Context().Err() == nil {
+				_, _ = f.kv().Put(t.Context(), putOf("patient"))
+			}
+		}()
+	}
+	eventually(t, "writes wait", func() bool { return f.server.QueueStats().Waiting > callers/3 })
+	eventually(t, "it is told so", func() bool {
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		return tooMany(failure(f.kv().Put(brief, putOf("late"))))
+	})
 }
 
 func TestAWriteTakesItsCallerItsCostAndItsTimeToTheLeader(t *testing.T) {

@@ -78,11 +78,10 @@ type Load struct {
 	finish            context.CancelFunc
 	senders, watchers sync.WaitGroup
 
-	serial    atomic.Int64 // makes values and lease ids unique
-	newest    atomic.Int64 // the highest revision in any answer
-	final     atomic.Int64 // set by Finish: the load's own writes are all before it
-	overloads atomic.Int64 // see Overloads
-	lastMods  sync.Map     // key to the last mod revision seen, for compares
+	serial   atomic.Int64 // makes values and lease ids unique
+	newest   atomic.Int64 // the highest revision in any answer
+	final    atomic.Int64 // set by Finish: the load's own writes are all before it
+	lastMods sync.Map     // key to the last mod revision seen, for compares
 
 	mu        sync.Mutex // guards the fields below
 	record    record.Record
@@ -166,9 +165,6 @@ func (l *Load) Now() record.Time { return time.Since(l.began) }
 
 // Revision returns the highest revision in any answer so far.
 func (l *Load) Revision() int64 { return l.newest.Load() }
-
-// Overloads returns how many requests have been turned away, as too many or as late.
-func (l *Load) Overloads() int64 { return l.overloads.Load() }
 
 // Deposed notes that an epoch's leader was frozen at some time, until it had a successor.
 func (l *Load) Deposed(epoch uint64, at record.Time) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,9 +31,6 @@ func (l *Load) sendWithin(ctx context.Context, e *endpoint, r *request) *record.
 	r.Endpoint, r.Call = e.address, l.Now()
 	err := r.perform(ctx, e.client)
 	r.conclude(l.Now(), err)
-	if errors.Is(err, rpctypes.ErrTooManyRequests) || isRefusedAsLate(err) {
-		l.overloads.Add(1)
-	}
 	if r.Wrote() {
 		raise(&e.lastWrite, int64(r.Call))
 	}
@@ -197,9 +193,4 @@ func kvOf(kv *mvccpb.KeyValue) record.KV {
 		return record.KV{}
 	}
 	return record.KV{Key: string(kv.Key), Value: record.DigestOf(kv.Value), Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
-}
-
-// isRefusedAsLate reports whether a node has said that it turned a write away which a stall had made late.
-func isRefusedAsLate(err error) bool {
-	return err != nil && requestid.IsRefused(err) && strings.HasSuffix(err.Error(), context.DeadlineExceeded.Error())
 }
