@@ -35,6 +35,8 @@ All writes go to a follower, which is paused for 2 s. Its capacity is about 5,80
 At 4,000 the p99 over the whole run was 12.5, 11.1 and 11.2 s before, and 7.3, 6.3 and 6.7 s after. **A queue alone would take 4.5 s, so the goal is missed by a factor of two,** and near nine tenths of the capacity a stall can still last.
 The rest is the hottest keys, which drain at one write in a round trip, and a loser's second attempt. In their one run the first three changes gained nothing by themselves. No other change was measured alone.
 
+With the day's other changes as well, which also add capacity, two runs at 4,000 took 8 and 9 s, with a p99 of 4.6 and 5.6 s.
+
 With all three nodes paused, single runs went both ways: 7.5 s against 5 before with the plain client, and 8 s against 10 through package `client`. Most of those had a takeover, because every stream timed out as the nodes woke. A stream's timeout now leaves the process's own pause out.
 A follower that is paused costs users of package `client` next to nothing, since they leave it.
 
