@@ -28,3 +28,8 @@ A slow relay was the opposite case. One that still moved was kept until it was a
 
 [1102](1102-only-the-values-that-it-watches.md#measured) has the runs. With this change alone, nine processes at 4,000 writes a second had the leader send 18.2 MB a second, where a light node took in 7.8.
 A voter that was paused for 2 s cost its zone's watchers 250 and 300 ms, and the other zones nothing.
+
+## What gained nothing
+
+On nine machines zstd on the two streams between zones is then 14% of the leader's time. The guess was that this goes on values of random bytes, which stay plain, so those were found by a sample and kept from it.
+A batch of 30 entries took 86 to 105 µs against 80 to 117, and was 0.6% smaller: zstd already hurries through such bytes. It was not kept. The time goes on the summaries and the small values, at about 3 µs an entry.

@@ -22,3 +22,6 @@ A full node whose link stays too slow still restores again and again, though eve
 ## A wrong guess
 
 At first a follower counted only once it was 100 ms behind. A node with 16 MiB of recent records and a quick bucket can flush and trim within that time. Now the leader always keeps what any follower lacks, and the 100 ms only decide when it tells the others.
+
+The log was first kept for 12 s of silence. On nine machines a zone that was cut off for that long lost its place with 225,000 entries, which would have fitted. It is now 30 s, which was not tried there.
+A new leader keeps nothing for a node that it has yet to hear from, so a cut that also takes the leader still ends in a restore.

@@ -209,8 +209,8 @@ func TestALearnerThatIsPausedForManyWritesNeedsNoRestore(t *testing.T) {
 	b.must(err)
 	learner.Resume()
 	b.read(near, "a/")
-	// The log is kept for 12 s of silence, by a leader that knows where the node had got to.
-	if kept := time.Since(began) < 10*time.Second && after.Epoch == before.Epoch; kept && strings.Contains(learner.Log()[logged:], "too far behind") {
+	// The log is kept for 30 s of silence, by a leader that knows where the node had got to.
+	if kept := time.Since(began) < 25*time.Second && after.Epoch == before.Epoch; kept && strings.Contains(learner.Log()[logged:], "too far behind") {
 		t.Error("it has left the leader's log")
 	}
 }

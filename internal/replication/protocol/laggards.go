@@ -11,7 +11,7 @@ import (
 // is set aside for the backlog, since both are the end of the same log. See journal/1101-keeping-a-laggard.md.
 
 // laggardSilence is how long entries are kept for a follower that says nothing.
-func (c *Config) laggardSilence() time.Duration { return 4 * c.BucketTimeout }
+func (c *Config) laggardSilence() time.Duration { return 10 * c.BucketTimeout }
 
 // noteLaggards finds the entry after which the slowest follower goes on, of those that there is room for.
 func (l *leader) noteLaggards() {
