@@ -63,3 +63,25 @@ So the loop is no ceiling. It saves a fifth and a seventh of the CPU, and there 
 We take that, because CPU is what the target lacks. A lower bound for standing aside would trade it back, and was not tried.
 
 With one core for each node and 2,500 writes a second, on a busy host, the median was 3.7 to 6.0 ms, against 18 to 62 without the loop. The p99 was 74 to 149, against 80 to 156.
+
+## Against the goals
+
+This is the whole build of that morning, with the other changes since v0.4.0, and `--duration 8s`. Each cell has three runs. The goals were 0.5, 0.5 and 0.6, and **all are missed**.
+
+| | v0.4.0 | now | ratio of the medians | the server with no store |
+|---|---|---|---|---|
+| p50, ms | 2.83, 2.98, 3.00 | 2.10, 2.32, 2.36 | 0.78 | 0.74 to 0.76 |
+| p99 | 7.4, 7.8, 9.8 | 6.7, 7.1, 7.4 | 0.91 | 10.6 to 13.8 |
+| p99 between broadcasts | 6.1, 6.4, 8.4 | 5.5, 5.8, 6.0 | 0.92 | 2.4 to 2.8 |
+| cores | 3.63, 3.66, 3.88 | 3.09, 3.11, 3.17 | 0.85 | |
+| with `--cores 8`: p50 | 2.48, 2.59, 2.67 | 1.71, 1.86, 1.86 | 0.72 | |
+| p99 | 7.3, 7.5, 7.8 | 6.3, 6.6, 7.6 | 0.88 | |
+| cores | 3.31, 3.34, 3.36 | 3.44 in each | 1.03 | |
+
+The gain in the p99 is about the size of the spread. With cores of their own the loops really do poll for all of the time, so there the CPU is no lower. `GOMAXPROCS=7` would have them sleep.
+The generator still reads the broadcasts in the writers' process, and the logs still share a disk. The benchmark now only reports around those.
+
+## Checked
+
+Real processes took about 800,000 puts, compare-and-sets, deletions and reads of old revisions, through kills, pauses, wiped disks and restarts of all three. Every answer and five watches agreed with the history, also in a build with the race detector.
+That check was by the loop's author. A frozen file system has a test. The merge had one bug, which a load found: delivery in place met a light node's record that lacked its value, and panicked.
