@@ -27,7 +27,7 @@ None of the first three was built.
 
 ## What it gave
 
-These are single runs at 30,000 writes a second, on different machines. The first had the same build but for a fault that kept every chunk with the leader.
+These are runs 2 and 3 of that page, at 30,000 writes a second on the same machines. In the first, a fault kept every chunk with the leader. It also had lists and a slightly earlier build, so the gain is not this change's alone.
 
 | | by the leader | by its followers |
 |---|---|---|
