@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -57,6 +58,22 @@ func TestASingleNodeRefusesPutsBeforeItsHistoryFillsItsDisk(t *testing.T) {
 	tr.must(cluster.Await(tr.patience(), "a put once there is room", func(ctx context.Context) error { return put(ctx, "k0") }))
 }
 
+// awaitStored waits until n's bucket has every write, and its cache so many bytes. What is still in memory would later take room that a test has left.
+func (tr *trial) awaitStored(n *cluster.Node, bytes float64) {
+	tr.must(cluster.Await(tr.patience(), "the writes to reach the disk", func(ctx context.Context) error {
+		page, err := n.Get(ctx, "/metrics")
+		gauge := func(name string) (value float64) {
+			_, rest, _ := strings.Cut(string(page), "\n"+name+" ")
+			_, _ = fmt.Sscan(rest, &value)
+			return value
+		}
+		if lag, cached := gauge("cairn_committed_revision")-gauge("cairn_flushed_revision"), gauge("cairn_value_cache_disk_bytes"); err == nil && (lag > 0 || cached < bytes) {
+			return fmt.Errorf("the bucket lacks %.0f revisions, and the cache has %.0f bytes", lag, cached)
+		}
+		return err
+	}))
+}
+
 // leaveRoom fills n's disk but for so many bytes.
 func (tr *trial) leaveRoom(n *cluster.Node, bytes int64) {
 	free, err := wal.OS.FreeBytes(n.DataDir)
@@ -100,6 +117,7 @@ func TestASingleNodeTakesPutsAgainOnceItsHistoryHasAgedOut(t *testing.T) {
 				return err
 			}
 			tr.must(put(tr.patience(), 60)) // which is too little for a snapshot
+			tr.awaitStored(n, 60<<20)
 			tr.leaveRoom(n, 100<<20)
 			var err error
 			for i := 0; i < 200 && err == nil; i++ {
