@@ -440,6 +440,8 @@ Each is true of the commits that it names.
 - [1100](1100-three-copies.md) The leader sends about three copies
 - [1101](1101-keeping-a-laggard.md) The log waits for a laggard, and the writes do not
 - [1102](1102-only-the-values-that-it-watches.md) A light node gets only the values that it watches
+- [1140](1140-a-series-of-writes.md) A series of writes is the unit of the step
+- [1141](1141-the-cost-beside-the-step.md) A small write's cost beside the step
 
 ## Bugs
 

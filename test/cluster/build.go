@@ -33,10 +33,10 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	binary, race := filepath.Join(root, "bin", "cairn"), "-race=false"
+	binary, race, pgo := filepath.Join(root, "bin", "cairn"), "-race=false", "-pgo=auto"
 	info, ok := debug.ReadBuildInfo()
 	if os.Getenv("CAIRN_TEST_RACE") != "" || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		binary, race = binary+"-race", "-race"
+		binary, race, pgo = binary+"-race", "-race", "-pgo=off"
 	}
 	if os.Getenv("CAIRN_TEST_PREBUILT") != "" {
 		return binary, nil
@@ -48,7 +48,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	build := exec.Command("go", "build", race, "-o", binary, "./cmd/cairn")
+	build := exec.Command("go", "build", race, pgo, "-o", binary, "./cmd/cairn")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build cairn: %w\n%s", err, output)
