@@ -109,7 +109,7 @@ var mistakes = []mistake{
 		{"kv/store/lease.go", "size); moves {", "size); moves && (kv != old || current == nil) {"}}},
 	{name: "a key is attached to a lease that is gone", seed: 31, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 3080, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 3308, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2651, edits: []edit{
 		{"replication/protocol/light.go", "min(s.matched, m.disk.synced)", "s.matched"},
