@@ -48,6 +48,11 @@ A node whose own attempt wins now tells the next loser at once. That has no figu
 A write whose deadline was near was told `too many requests` unless writes had stopped at that very moment. A floor of half a second under every deadline hid that only for short ones.
 The gate now notes its longest silence: a time with writes under way and none answered. A write that spent half of its wait in one, or had under half a second, gets `Unavailable` with "not applied". The node decides that in one place, for the leader's refusals too.
 
+## A leader on one core
+
+Offered 9,000 to 11,000 writes a second for 10 to 20 s, a leader on one core was replaced in all four runs, and twice in one run of the day's first build. Its followers lose it again and again, probably since its heartbeats wait in Go's one run queue.
+With `GOMAXPROCS=4` on that core it stayed in both runs, but confirmed about half as much. So nothing was changed, and the promise that an overloaded leader keeps its lease does not hold on one core.
+
 ## Not kept, and not tried
 
 - **A bound on the gate's base, by the callers' deadlines.** In an overload the window still grows to a second of work, since even a lone write is slow on a node whose processors are full. But a node whose stream really lags by 0.7 s would then lose most of its throughput, and that is the likelier case. It was written, and dropped unmeasured.
