@@ -166,7 +166,7 @@ func (t *modelTxn) delete(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 func (m *model) do(c Command) (t *modelTxn, response *pb.TxnResponse) {
 	switch t = m.begin(); c.Kind {
 	case KindTxn:
-		response = t.txn(c.Txn)
+		response = t.txn(c.Transaction())
 		response.Header.Revision = t.revision
 	case KindCompact:
 		t.refuseIf(c.Revision <= m.compacted, Compacted)
@@ -294,8 +294,8 @@ func TestStoreAgreesWithANaiveModel(t *testing.T) {
 				t.Fatalf("%v: verdict %+v, want %v at %d", p, v, want.refusal, m.revision())
 			}
 			if wantResponse != nil {
-				if response, err := Answer(p.Command.Txn, v, l.at, l.loadValues, weightless{}); err != nil || !proto.Equal(response, wantResponse) {
-					t.Fatalf("%v:\n got %v, %v\nwant %v", p.Command.Txn, response, err, wantResponse)
+				if response, err := Answer(p.Command.Transaction(), v, l.at, l.loadValues, weightless{}); err != nil || !proto.Equal(response, wantResponse) {
+					t.Fatalf("%v:\n got %v, %v\nwant %v", p.Command.Transaction(), response, err, wantResponse)
 				}
 			}
 			if v.Wrote && !slices.EqualFunc(l.records[len(l.records)-1].Changes, want.changed,
