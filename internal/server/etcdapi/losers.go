@@ -46,12 +46,12 @@ type rivalry struct {
 	place rivals.Place
 }
 
-// place fills in w's rivalry, once. w's command must not be folded.
+// place fills in w's rivalry, once.
 func (s *Server) place(w *write) {
 	if w.rivalry.key != nil || w.Command.Kind != store.KindTxn || w.Repeat || w.began.IsZero() {
 		return
 	}
-	if swap := swapOf(w.Command.Txn); swap != nil {
+	if swap := swapOf(w.Command.Transaction()); swap != nil {
 		w.rivalry = rivalry{swap.Key, swap.GetModRevision(), int64(w.Command.TxnBytes()), s.losers.PlaceOf(swap.Key, swap.GetModRevision())}
 	}
 }
