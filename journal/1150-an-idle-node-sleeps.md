@@ -34,7 +34,7 @@ What remains is mostly the heartbeats: 225 messages a second among three nodes, 
 One processor would slow the first burst of load after a lull, and every failover of an idle cluster.
 
 We first meant to let the replica name its next real deadline. It has over a hundred, and all but one may be 40 ms late while nothing is under way: the moment at which a silent leader is late, and the trial of the bucket begins. So `Rest` knows that one, and otherwise only whether work is under way.
-An idle leader's Appends now go 80 ms apart and not 50. The permit's argument is unchanged, since it counts from the leader's last step, and the simulation's seeds have always stepped as seldom as every 45 ms. `test/sim/rest_test.go` has the stories.
+An idle leader's Appends now go 80 ms apart and not 50. The permit's argument is unchanged, since it counts from the leader's last step, and the simulation's seeds have always stepped as seldom as every 45 ms. `test/sim/rest_test.go` has the stories, and 500 fresh seeds passed with every node resting.
 
 The alarm is set by each step. It may fire while that step still runs, so it adds an input: a bare request for a turn would be dropped, and nothing would set the alarm again.
 

@@ -19,6 +19,8 @@ Other writes wait for the whole of it, and the goal is 250 ms. This is one delet
 
 A weighing visited each replaced version, which is a wait for memory, in six passes on each node. `Record.Weighed` makes one. The longest other write went from 911, 810 and 861 ms to 702, 816 and 853, which those runs do not resolve. It is kept because the passes that it drops were about 150 ms of each node's steps in that profile, where they held up reads and heartbeats too.
 
+In `test/abuse`, on eight quiet cores, the modest client's p99 was 1,056, 792 and 816 ms, by turns with 970 and 1,216 before. Other changes lie between those builds.
+
 No stage is over a quarter, and the goal leaves 0.5 µs for a key through all of them. That needs an entry that names the range, a tree that drops a range whole, and a history and watchers that find its keys later. It is a change of format, and was not built.
 
 ## Puts of 1 MB
