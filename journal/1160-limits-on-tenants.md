@@ -68,3 +68,14 @@ Three nodes on eight cores, a bucket with a link of 25 MB/s, and a neighbour tha
 
 Three nodes took small puts from 256 writers, each put under one of a hundred prefixes. Those had no limits, and then all five, in six alternating pairs of five seconds.
 The nodes' processor time for a write was 94.3 µs without and 97.1 µs with, or 3% more. Single pairs ranged from 7% less to 10% more, so that figure says little.
+
+Profiles of the three nodes under that load say more. Every put there changes a size and falls under two rates, which is the worst case.
+
+| build | the limits' share of the nodes' processor time |
+|---|---|
+| a binary search of the limits themselves | about 4%, from a short profile on a busy machine |
+| a search of eight bytes of each prefix, beyond what all share | 3.04% |
+| the same, with an account's busy fields in one line of the cache | 3.02% and 3.21%, so it was not kept |
+
+The goal was under 3%, and this is just at it. The sums take 1.35%, the rates 1.07%, the leader's check 0.34%, and the news the rest. Much of it is misses of the cache.
+With no limit set, a write pays for a few tests of a pointer, and a key on a lease for the test of whether it is a place. That was not measured.

@@ -2,6 +2,7 @@ package limit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -14,10 +15,28 @@ import (
 // A Set is the limits, each at a place from 0 on. It is immutable, and nil if there are none.
 type Set struct {
 	limits   []Limit // the prefixes in order, and then the users
-	prefixes int
-	outer    []int // for each prefix, the place of the longest other that it begins with, or -1
+	shared   string  // what all prefixes begin with
+	prefixes []prefix
 	users    map[string]int
 	due      int64
+}
+
+// A prefix is all that a write needs of most limits. A hundred of these stay in the cache, and the limits would not.
+type prefix struct {
+	head   uint64 // see headOf
+	outer  int32  // the place of the longest other prefix that this begins with, or -1
+	length int16  // beyond the shared part
+	// hasSizes is its limit's. isCounted says that no key is Uncounted.
+	hasSizes, isCounted bool
+}
+
+const headBytes = 8
+
+// headOf returns the first bytes of what follows the shared part. Where two heads differ, they have the order of their keys.
+func headOf[T string | []byte](rest T) uint64 {
+	var head [headBytes]byte
+	copy(head[:], rest)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func bySubject(l Limit, s Subject) int {
@@ -40,11 +59,21 @@ func newSet(limits []Limit) *Set {
 			s.users[l.Name] = i
 			continue
 		}
-		outer := i - 1
-		for outer >= 0 && !strings.HasPrefix(l.Name, limits[outer].Name) {
-			outer = s.outer[outer]
+		if i == 0 {
+			s.shared = l.Name
 		}
-		s.outer, s.prefixes = append(s.outer, outer), i+1
+		for !strings.HasPrefix(l.Name, s.shared) {
+			s.shared = s.shared[:len(s.shared)-1]
+		}
+		outer := int32(i - 1)
+		for outer >= 0 && !strings.HasPrefix(l.Name, limits[outer].Name) {
+			outer = s.prefixes[outer].outer
+		}
+		s.prefixes = append(s.prefixes, prefix{outer: outer, hasSizes: l.hasSizes(), isCounted: l.Uncounted == ""})
+	}
+	for i := range s.prefixes {
+		rest := limits[i].Name[len(s.shared):]
+		s.prefixes[i].head, s.prefixes[i].length = headOf(rest), int16(len(rest))
 	}
 	return s
 }
@@ -81,15 +110,26 @@ func (s *Set) Named(r Ref) (_ *Limit, _ Measure, found bool) {
 // Covering yields the places of the prefixes that key begins with, the longest first.
 func (s *Set) Covering(key []byte) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i := s.innermost(key); i >= 0 && yield(i); i = s.outer[i] {
+		for i := s.innermost(key); i >= 0 && yield(i); i = int(s.prefixes[i].outer) {
 		}
 	}
 }
 
 func (s *Set) innermost(key []byte) int {
-	i := sort.Search(s.prefixes, func(i int) bool { return s.limits[i].Name > string(key) }) - 1
-	for i >= 0 && !begins(key, s.limits[i].Name) {
-		i = s.outer[i]
+	if !begins(key, s.shared) {
+		return -1
+	}
+	rest := key[len(s.shared):]
+	head := headOf(rest)
+	i := sort.Search(len(s.prefixes), func(i int) bool {
+		its := s.prefixes[i].head
+		return its > head || its == head && s.limits[i].Name > string(key)
+	}) - 1
+	for ; i >= 0; i = int(s.prefixes[i].outer) {
+		p := &s.prefixes[i]
+		if n := int(p.length); n <= headBytes && n <= len(rest) && (p.head^head)>>(8*(headBytes-n)) == 0 || n > headBytes && begins(key, s.limits[i].Name) {
+			break
+		}
 	}
 	return i
 }

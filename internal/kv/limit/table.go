@@ -90,7 +90,7 @@ func (t *Table) Changed(old, current *entry.KeyValue) *Table {
 		current = old
 	}
 	for i := range t.set.Covering(current.Key) {
-		if l := &t.set.limits[i]; !l.hasSizes() || l.Uncounted != "" && string(current.Key) >= l.Uncounted {
+		if p := &t.set.prefixes[i]; !p.hasSizes || !p.isCounted && string(current.Key) >= t.set.limits[i].Uncounted {
 			continue
 		}
 		if t.depth == depthMax {
@@ -182,11 +182,10 @@ func (t *Table) firstPassed(changes []entry.KeyValue, growth func(place int) Use
 			continue
 		}
 		for place := range t.set.Covering(changes[i].Key) {
-			l := &t.set.limits[place]
-			if !l.hasSizes() {
+			if !t.set.prefixes[place].hasSizes {
 				continue
 			}
-			more, used := growth(place), t.Use(place)
+			l, more, used := &t.set.limits[place], growth(place), t.Use(place)
 			for _, m := range [...]Measure{Bytes, Keys} {
 				if most := l.Bounds[m].Amount; most != 0 && more.Of(m) > 0 && used.Of(m)+more.Of(m) > most {
 					return l.Ref(m)
