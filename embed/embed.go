@@ -135,6 +135,9 @@ func (n *Node) Client() (*client.Client, error) {
 	if n.usesTLS {
 		return nil, errors.New("the node serves clients over TLS: call client.New with a TLS configuration")
 	}
+	if n.clientAddr.Network() == "unix" {
+		return nil, errors.New("the node serves clients only on a Unix socket: use etcd's own client, or give ClientListen a TCP address too")
+	}
 	return client.New(clientv3.Config{Endpoints: []string{n.clientAddr.String()}, Logger: zap.NewNop()})
 }
 

@@ -49,7 +49,7 @@ const flagsIntroduction = `Every flag can also be set in the environment: "--dat
 |---|---|
 | size | A number of bytes, or with a unit up to T. "8Gi" and "8GiB" count in 1,024s, and "8G" and "8GB" in 1,000s. "1.5Gi" works too. |
 | duration | With a unit: "250ms", "15s", "5m", "2h", "7d", "2w" or "1d12h". A day is 24 hours. |
-| address | "HOST:PORT", "http://HOST:PORT" or "https://HOST:PORT". |
+| address | "HOST:PORT", "http://HOST:PORT" or "https://HOST:PORT". For clients it can be a Unix socket too: "unix:///PATH", or with TLS "unixs:///PATH". Its callers count as on loopback. |
 | list | With commas. "--client-listen", "--endpoints" and a proxy's "--client-advertise" take one. |
 
 A URL's scheme never turns TLS on or off for a port. With "--cert-file", every address of "--client-listen" has TLS, and "http://" is refused.

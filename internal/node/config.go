@@ -198,6 +198,9 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 
 // clientURL returns where clients reach a node that listens for them at bound.
 func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
+	if c.ClientAdvertise == "" && bound.Network() == "unix" {
+		return frontend.Scheme(bound, c.API.TLS != nil) + bound.String()
+	}
 	address := cmp.Or(c.ClientAdvertise, reachable(bound, peerAddress))
 	switch {
 	case strings.Contains(address, "://"):

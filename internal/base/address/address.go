@@ -23,7 +23,14 @@ func Parse(flag, text string) (List, error) {
 	forClients := flag == "endpoints" || flag == "client-advertise" // etcd's clients go by a URL's scheme
 	for _, item := range strings.Fields(strings.ReplaceAll(text, ",", " ")) {
 		scheme, address, err := split(item, forClients)
-		if err != nil {
+		if name, path, _ := strings.Cut(item, "://"); isUnix(name) && path != "" && (forClients || flag == "client-listen") {
+			if scheme, address, err = name, path, nil; !forClients {
+				address = "unix://" + path
+			}
+		}
+		if err != nil && flag == "client-listen" {
+			return List{}, fmt.Errorf("%w, or unix:///PATH", err)
+		} else if err != nil {
 			return List{}, err
 		}
 		if forClients && scheme != "" {
@@ -45,7 +52,9 @@ func ParseString(flag, text string) (List, error) {
 	return l, err
 }
 
-// String returns the addresses with commas between them. Only those for clients keep their schemes.
+func isUnix(scheme string) bool { return scheme == "unix" || scheme == "unixs" }
+
+// String returns the addresses with commas between them. Only those for clients keep their schemes, and a Unix socket to listen on has unix://.
 func (l List) String() string { return strings.Join(l.items, ",") }
 
 // CheckSchemes refuses a URL to listen on whose scheme is not what would be served.
@@ -57,6 +66,10 @@ func (l List) CheckSchemes(hasCertificate bool) error {
 	case l.flag != "client-listen":
 	case secure && !hasCertificate:
 		return errors.New("--client-listen has an https:// URL, which needs --cert-file and --key-file")
+	case !hasCertificate && slices.Contains(l.schemes, "unixs"):
+		return errors.New("--client-listen has a unixs:// URL, which needs --cert-file and --key-file")
+	case hasCertificate && slices.Contains(l.schemes, "unix"):
+		return errors.New("--client-listen has a unix:// URL, but with --cert-file all its addresses have TLS: write unixs://")
 	case hasCertificate && slices.Contains(l.schemes, "http"):
 		return errors.New("--client-listen has an http:// URL, but with --cert-file all its addresses have TLS: write https://")
 	}

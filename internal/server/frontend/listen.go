@@ -28,7 +28,7 @@ const (
 	gatewayPipeBytes = 256 << 10
 )
 
-// A tcpConn is a *net.TCPConn, or one that is wrapped.
+// A tcpConn is a *net.TCPConn or a unixConn, or one that is wrapped.
 type tcpConn interface {
 	net.Conn
 	syscall.Conn

@@ -36,20 +36,27 @@ type port struct {
 	tasks      sync.WaitGroup
 }
 
-// Listen opens each address of a list with commas, and returns one listener for them all. Its Addr
-// is the first that other machines may reach, or else the first. A nil gate is always open.
+// Listen opens each address of a list with commas, and returns one listener for them all. open is for those
+// of TCP. Its Addr is the first that other machines may reach, or else the first of TCP, or else the first. A nil gate is always open.
 func Listen(addresses string, open func(address string) (net.Listener, error), secure *tls.Config, gate Gate) (net.Listener, error) {
 	p := &port{handoff: newHandoff(nil), tls: secure, gate: gate, explaining: make(chan struct{}, explainingMax)}
 	for address := range strings.SplitSeq(addresses, ",") {
-		l, err := open(address)
+		listen := open
+		if path, isUnix := strings.CutPrefix(address, "unix://"); isUnix {
+			listen, address = listenUnix, path
+		}
+		l, err := listen(address)
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
 		p.listeners = append(p.listeners, l)
 	}
-	public := slices.IndexFunc(p.listeners, func(l net.Listener) bool { return !l.Addr().(*net.TCPAddr).IP.IsLoopback() })
-	p.addr = p.listeners[max(public, 0)].Addr()
+	best := slices.IndexFunc(p.listeners, func(l net.Listener) bool { return isPublic(l.Addr()) })
+	if best < 0 {
+		best = slices.IndexFunc(p.listeners, func(l net.Listener) bool { return l.Addr().Network() == "tcp" })
+	}
+	p.addr = p.listeners[max(best, 0)].Addr()
 	for _, l := range p.listeners {
 		p.tasks.Go(func() { p.accept(l) })
 	}

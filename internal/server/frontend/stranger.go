@@ -37,7 +37,7 @@ func managesUsers(ctx context.Context) bool {
 // overLoopback looks at both ends, because a service mesh relays other machines' connections
 // from a loopback address to the pod's own.
 func overLoopback(conn net.Conn) bool {
-	return conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() && conn.LocalAddr().(*net.TCPAddr).IP.IsLoopback()
+	return !isPublic(conn.RemoteAddr()) && !isPublic(conn.LocalAddr())
 }
 
 // markingStrangers has the gateway send StrangerKey with the calls that it makes for a stranger.

@@ -166,11 +166,8 @@ func (d inDoubt) errorFor(ctx context.Context) error {
 func (p *Proxy) advertise(ctx context.Context, list *pb.MemberListResponse) {
 	urls := p.config.ClientAdvertise
 	if len(urls) == 0 {
-		scheme := "http://"
-		if p.config.API.TLS != nil {
-			scheme = "https://"
-		}
-		urls = []string{scheme + reachedAt(ctx)}
+		local, _ := ctx.Value(localAddressKey{}).(net.Addr)
+		urls = []string{frontend.Scheme(local, p.config.API.TLS != nil) + reachedAt(ctx)}
 	}
 	for _, member := range list.Members {
 		member.ClientURLs = urls
