@@ -84,4 +84,5 @@ The generator still reads the broadcasts in the writers' process, and the logs s
 ## Checked
 
 Real processes took about 800,000 puts, compare-and-sets, deletions and reads of old revisions, through kills, pauses, wiped disks and restarts of all three. Every answer and five watches agreed with the history, also in a build with the race detector.
-That check was by the loop's author. A frozen file system has a test. The merge had one bug, which a load found: delivery in place met a light node's record that lacked its value, and panicked.
+That check was by the loop's author, as was `test/power-cuts three teeth`, which passed with ten cuts. Another developer tried TLS, clients that never read, 2,000 connections, and frozen and full disks, and found nothing.
+A real CPU limit was not tried. The merge had one bug, which a load found: delivery in place met a light node's record that lacked its value, and panicked.
