@@ -71,4 +71,4 @@ These changes followed. No whole run has measured them one by one.
 | A damaged value under load | It has a story of its own. |
 | A second winner with the usual seals | A new story lets its dismissal through. With the records ignored it ends in two histories. |
 | "Each spilled chunk calls for the next" | Not mended. In 27 plans, the guard changed the chunks spilled after an outage in two, by 4%. No bound tells the two apart. |
-| `test/faults/overload_test.go` | Not mended. It counts every write that was turned away, and no metric tells the leader's refusals from a gate's. |
+| `test/faults/overload_test.go` | It waits for a new count of the leader's own refusals. |
