@@ -79,6 +79,8 @@ This is the whole build of that morning, with the other changes since v0.4.0, an
 | cores | 3.31, 3.34, 3.36 | 3.44 in each | 1.03 | |
 
 The gain in the p99 is about the size of the spread. With cores of their own the loops really do poll for all of the time, so there the CPU is no lower. `GOMAXPROCS=7` would have them sleep.
+A later sitting, of 3968fed8 against v0.4.0, had a **worse p99**: 8.4 ms (7.3 to 8.6) against 7.5 (6.4 to 10.6), and in three zones 9.5 (9.3 to 9.9) against 8.4 (7.5 to 9.0).
+Its medians were 2.5 against 3.0, and 3.1 against 3.3. So no gain in the p99 is shown. Whether the loop causes the loss in zones was not isolated.
 The generator still reads the broadcasts in the writers' process, and the logs still share a disk. The benchmark now only reports around those.
 
 ## Checked
