@@ -32,6 +32,11 @@ The later builds include [the loop](1130-one-loop.md) and chunks that followers 
 | 2 | v0.4.0 | 197, 206, 206 | 79.7, 75.0, 74.4 |
 | 2 | changes 1 to 5 | 223 (while profiled), 234, 225 | 70.9, 65.8, 66.0 |
 | 2 | **all** | 235, 253, 243 | 65.3, 60.7, 63.0 |
+| 3 | v0.4.0, as a median | 189 | 76 |
+| 3 | a later trunk with changes 1 to 5 | 216 | 69 |
+
+At a fixed 50,000 a second on eight cores of a busy machine, the nodes took 78 to 91 µs a write in four runs, and v0.4.0 102 in two. The p99 was 41 to 107 ms, against 39 and 43, so the tail has not gained.
+A fifth run, beside a simulation, fell to 30,000 a second, and had no control.
 
 ## What each change gains by itself
 
