@@ -12,7 +12,8 @@ These are alternate runs of 15 s at 30,000 writes a second, on a machine of 32 c
 | fitting | 36, 24, 54 | 177, 86, 209 | 1.9, 0.8, 1.3 |
 
 **That proves no gain.** The p99 follows what the host withheld more closely than it follows the build. The defaults now held the rate in five runs of six, with either governor, so the mending of the retries did more.
-The change stays because it was no worse, and a collection on fewer processors takes less from the neighbours. A storm was not timed with it.
+The change stays because it was no worse, and a collection on fewer processors takes less from the neighbours.
+In one storm of each, on 16 cores, the last watcher was current after 6.6 s with it and 12.6 without. But the floors were 1.3 and 2.4 s, so that is no difference.
 
     go run ./bench target --duration 15s --list-after 0 --compact-every 6s --stored-gb 2 --warm-up 3s --bucket-dir /dev/shm --dir /dev/shm
 
