@@ -80,8 +80,23 @@ This is the whole build of that morning, with the other changes since v0.4.0, an
 
 The gain in the p99 is about the size of the spread. With cores of their own the loops really do poll for all of the time, so there the CPU is no lower. `GOMAXPROCS=7` would have them sleep.
 A later sitting, of 3968fed8 against v0.4.0, had a **worse p99**: 8.4 ms (7.3 to 8.6) against 7.5 (6.4 to 10.6), and in three zones 9.5 (9.3 to 9.9) against 8.4 (7.5 to 9.0).
-Its medians were 2.5 against 3.0, and 3.1 against 3.3. So no gain in the p99 is shown. Whether the loop causes the loss in zones was not isolated.
+Its medians were 2.5 against 3.0, and 3.1 against 3.3. So no gain in the p99 is shown.
 The generator still reads the broadcasts in the writers' process, and the logs still share a disk. The benchmark now only reports around those.
+
+## What the p99 pays for
+
+A third sitting, of a70561a1, was worse again: 9.7 ms against 7.6, and in zones 10.7 against 8.6. So the loop and the delivery in place were switched off one at a time, in that build.
+Each cell has four runs in turn, on a quiet machine, of `bench fleet --tasks 2 --duration 10s --warm-up 2s --list-after 0 --compact-every 0 --zones x,y,z`.
+
+| | p50, ms | p99 | cores |
+|---|---|---|---|
+| v0.4.0 | 3.17 to 3.35 | 8.0 to 9.4 | 3.95 to 4.34 |
+| both, as built | 3.23 to 3.58 | **9.5 to 10.8** | 3.76 to 3.88 |
+| only the loop | **2.70 to 2.88** | 8.1 to 9.1 | 4.34 to 4.43 |
+| only the delivery in place | 3.36 to 3.65 | 8.7 to 9.6 | 3.87 to 4.04 |
+| neither | 3.28 to 3.73 | 8.0 to 9.0, and 12.5 | 4.06 to 4.35 |
+
+**Delivering on the loop costs 1.2 ms of the p99 and 0.4 of the median, and saves 0.6 cores.** Its writes to the watchers' sockets probably hold up replication. The p99 is the figure that matters, so that trade should be looked at again. It has not been changed.
 
 ## Checked
 

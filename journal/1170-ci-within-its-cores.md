@@ -72,3 +72,14 @@ These changes followed. No whole run has measured them one by one.
 | A second winner with the usual seals | A new story lets its dismissal through. With the records ignored it ends in two histories. |
 | "Each spilled chunk calls for the next" | Not mended. In 27 plans, the guard changed the chunks spilled after an outage in two, by 4%. No bound tells the two apart. |
 | `test/faults/overload_test.go` | It waits for a new count of the leader's own refusals. |
+
+## The second whole run
+
+It took 1,270 s, and two tests of 12,206 failed, both under the race detector.
+
+| test | cause | what was done |
+|---|---|---|
+| `TestAParcelIsCompressedOnceForAllPeers` | The loop's raw system calls hid from the detector that a read follows its write. | With the detector the loop makes the ordinary calls. |
+| `TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` | It is a flood and its server in one process. Held to one core it failed in one run of two, and with two to four in none of six. | It and three like it run on the reserved cores. |
+
+About half of the failures in the last four runs were of starved tests. So the shared pool is now booked to 0.65, which costs some minutes.

@@ -34,6 +34,8 @@ const (
 	jobsPerCoreMax = 8
 	// reservedLoad is -load for the reserved cores, whose few jobs are steady.
 	reservedLoad = 0.85
+	// confinedLoad is the same for the confined ones.
+	confinedLoad = 0.75
 	// onlineNice puts the online pool after all but the idle one.
 	onlineNice = 10
 	// The next job starts after a long one by this share of its time, or startGapMax. The meter has then seen what that takes.
@@ -83,7 +85,7 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 		{"idle", 2 * float64(len(all)), mebibytes / 3, append(nice(19), "chrt", "--idle", "0"), nil},
 		{"shared", load * float64(len(shared)), mebibytes * 3 / 4, isolated(shared), shared},
 		{"reserved", reservedLoad * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
-		{"confined", load * float64(len(confined)), mebibytes / 4, append(nice(5), isolated(confined)...), nil},
+		{"confined", confinedLoad * float64(len(confined)), mebibytes / 4, append(nice(5), isolated(confined)...), nil},
 		{"online", 1, mebibytes / 8, append(nice(onlineNice), "taskset", "--cpu-list", strings.Join(shared, ",")), nil},
 	}, nil
 }

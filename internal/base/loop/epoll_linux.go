@@ -11,9 +11,13 @@ import (
 )
 
 // These system calls never wait, so Go's scheduler is not told of them: it would wake its monitor,
-// which hands the processor to another thread if a call takes 20 us.
+// which hands the processor to another thread if a call takes 20 us. The race detector must be told, though,
+// that a read fills its buffer and comes after the write whose bytes it gets.
 
 func sysRead(fd int, p []byte) (int, error) {
+	if raceDetector {
+		return syscall.Read(fd, p)
+	}
 	n, _, errno := syscall.RawSyscall(syscall.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
 	if errno != 0 {
 		return 0, errno
@@ -23,6 +27,10 @@ func sysRead(fd int, p []byte) (int, error) {
 
 // writeNow writes what a socket has room for.
 func writeNow(fd int, p []byte) int {
+	if raceDetector {
+		n, _ := syscall.Write(fd, p)
+		return max(n, 0)
+	}
 	n, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
 	if errno != 0 {
 		return 0
