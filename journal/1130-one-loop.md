@@ -17,7 +17,7 @@ On these virtual machines each of those wakes a thread or two, and takes over 10
 | Which sockets? | Inbound streams of peers, and a client's connection after its first prompt call. Not a proxy's. | Thousands of watchers' connections, handshakes and strangers would be in the writers' way. |
 | How does it sleep? | First in `epoll_pwait` for 2 ms, without telling Go. Then in Go's poller, through a second set that is armed only meanwhile. | A plain blocking call keeps the processor until Go's monitor takes it, which on a crowded node strands what the loop has woken. |
 | The log? | `io_submit` with `RWF_DSYNC`, and an eventfd. | Containers mostly forbid io_uring. A thread of its own costs 0.5 cores: see below. |
-| The hub? | At first, whoever published took its turn, after the step, if there were at most 64 matches. [That was taken out](#what-the-p99-pays-for). | As a coroutine, a broadcast would hold up replication. |
+| The hub? | Whoever publishes takes its turn, after the step, if there are at most 64 matches. | As a coroutine, a broadcast would hold up replication. |
 | What if a reader blocks? | A timer takes the loop over within 10 ms. Known waits step aside first. | 751 gave the idea up for this. |
 
 ## What each part gains
@@ -96,8 +96,15 @@ Each cell has four runs in turn, on a quiet machine, of `bench fleet --tasks 2 -
 | only the delivery in place | 3.36 to 3.65 | 8.7 to 9.6 | 3.87 to 4.04 |
 | neither | 3.28 to 3.73 | 8.0 to 9.0, and 12.5 | 4.06 to 4.35 |
 
-**Delivering on the loop costs 1.2 ms of the p99 and 0.4 of the median, and saves 0.6 cores.** Its writes to the watchers' sockets probably hold up replication. The p99 is the figure that matters, so the delivery in place was taken out again. It is in 0a9639a4 and 1a4c6b10.
-Every table above was made with it.
+**Delivering on the loop costs 1.2 ms of the p99 and 0.4 of the median, and saves 0.6 cores.** Its writes to the watchers' sockets probably hold up replication. So 33d5ae9f took it out, and was timed six times against v0.4.0. The host disturbed five of those pairs.
+
+| 33d5ae9f; v0.4.0 | p50, ms | p99 | cores |
+|---|---|---|---|
+| the quiet pair, without zones | 2.46; 2.61 | 8.1; 6.9 | **4.00**; 3.42 |
+| the same in zones | 2.68; 2.98 | 7.8; 7.6 | **4.32**; 3.82 |
+| the other five, without zones | 2.7 to 12.7; 3.0 to 9.3 | 9.4 to 64; 8.4 to 32 | 3.7 to 4.2; 3.5 to 4.3 |
+
+Without zones that cost 0.9 cores, and showed no gain in the median or the p99. So the delivery in place is back. The trade is not settled.
 
 ## Checked
 

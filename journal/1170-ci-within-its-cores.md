@@ -83,3 +83,8 @@ It took 1,270 s, and two tests of 12,206 failed, both under the race detector.
 | `TestACallerThatWritesAndNeverReadsGetsNoOtherAtItsAddressRefused` | It is a flood and its server in one process. Held to one core it failed in one run of two, and with two to four in none of six. | It and three like it run on the reserved cores. |
 
 About half of the failures in the last four runs were of starved tests. So the shared pool is now booked to 0.65, which costs some minutes.
+
+## The third
+
+The host withheld 57 to 67% of the processors whenever that was read, from the fourteenth minute on, and a search of seeds ran beside it at low priority. Eleven stories failed, most by running out of time, and the run was stopped.
+The runner had gone on admitting jobs up to half of its room, however busy the cores were. It now stops at a quarter. The simulation still keeps every processor runnable, and a host knows nothing of its low priority.

@@ -32,13 +32,16 @@ type rig struct {
 	shortcuts bool // its clients have them
 }
 
-// run runs a test twice: the second time, clients have shortcuts.
+// run runs a test twice: the second time, clients have shortcuts, and the writer mostly offers to deliver.
 func run(t *testing.T, sizes historytest.Options, o Options, test func(rig)) {
 	for _, shortcuts := range []bool{false, true} {
 		t.Run(fmt.Sprint("shortcuts=", shortcuts), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := rig{Node: historytest.Start(t, sizes), t: t, shortcuts: shortcuts}
 				r.hub = NewHub(r.History, o)
+				if shortcuts {
+					r.Notify = func() { r.hub.Notify(r.Revision()%4 != 0) }
+				}
 				historytest.Background(t, r.hub.Run)
 				test(r)
 			})

@@ -87,3 +87,15 @@ func TestEveryWatchIsNotedOnceAsItBeginsAndOnceAsItEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterLeavesAValueThatWasNotSentToTheHub(t *testing.T) {
+	run(t, historytest.Options{Thin: true}, Options{}, func(r rig) {
+		c := r.connect()
+		c.watch(Request{Range: prefix("a")})
+		settle()
+		r.Notify = func() { r.hub.Notify(true) }
+		r.putThin("a")
+		settle()
+		c.verify()
+	})
+}

@@ -127,8 +127,8 @@ func (p *pool) run(ctx context.Context, jobs []*job, ended func(*job)) {
 		if room.Acquire(ctx, share) != nil {
 			break
 		}
-		// Other programs may keep the machine busy for ever, so half of the room can always be had.
-		for booked.Load() > whole/2 && meter.busy() > p.cores {
+		// Other programs may keep the machine busy for ever, or the host may withhold most of it, so a quarter of the room can always be had.
+		for booked.Load() > whole/4 && meter.busy() > p.cores {
 			time.Sleep(meterInterval)
 		}
 		booked.Add(share)

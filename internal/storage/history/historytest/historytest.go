@@ -63,6 +63,8 @@ type Node struct {
 	Bucket  *Bucket
 	// States has the state at each revision.
 	States map[int64]*store.State
+	// Notify, if not nil, tells the History's follower of each advance.
+	Notify func()
 
 	t               testing.TB
 	options         Options
@@ -192,8 +194,12 @@ func (n *Node) commit(body entry.Body) {
 	if n.options.Thin && record.Index%3 != 0 && interest.NewFilter(nil).CanSpare(record.Entry) {
 		record.Entry = record.Thinned()
 	}
-	if !n.absent {
+	switch {
+	case n.absent:
+	case n.Notify == nil:
 		n.History.Publish(state, record)
+	case n.History.PublishQuietly(func(yield func(*store.State, []entry.Record) bool) { yield(state, []entry.Record{record}) }):
+		n.Notify()
 	}
 }
 
