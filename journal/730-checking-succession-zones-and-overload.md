@@ -4,7 +4,7 @@ A second reader's record of 2027-01-08. No run had a wrong answer, a lost write 
 
 ## The documents
 
-The brief's promises are 1 to 14 of [the list](../docs/guide/promises.md), which has 121. Since 343b1197 none is weaker with default flags. 35 and 80 are narrower only with `--succession`, and 1 only with `--trust-disks`.
+The brief's promises are 1 to 14 of [the list](../test/promises/LIST.md), which has 121. Since 343b1197 none is weaker with default flags. 35 and 80 are narrower only with `--succession`, and 1 only with `--trust-disks`.
 38 has lost its limit on `snapshot save`, and reads as in v0.2.0. As then, a large snapshot needs room on the disk.
 
 ## What the checker lacked

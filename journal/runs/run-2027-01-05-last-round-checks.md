@@ -1,7 +1,7 @@
 # The checks of the last round
 
 Every run of [the promise checker](../../test/promises) and of [the power cuts](../../test/power-cuts), the failed ones too, with a verdict for each of
-[the promises](../../docs/guide/promises.md). No run was repeated to make it pass. Each check has a section, and the newest is last. To add one, copy a section: a row for each
+[the promises](../../test/promises/LIST.md). No run was repeated to make it pass. Each check has a section, and the newest is last. To add one, copy a section: a row for each
 run, and every promise in exactly one row of the verdicts. A promise that no run put to the test is **not tested**, whatever CI's tests say of it.
 
 **Later checks are in [the results of 2027-01-06](run-2027-01-06-checks.md), and in [those that followed them](run-2027-01-06-later-checks.md).**

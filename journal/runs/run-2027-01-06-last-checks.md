@@ -191,7 +191,7 @@ On a fresh clone and four cores, `go run ./cmd/cairn dev` served a put and a get
 
 ## Verdicts
 
-These take the place of [the earlier verdicts](run-2027-01-06-later-checks.md#verdicts), for all 90 promises of [the list](../../docs/guide/promises.md). A promise that an open bug of the [README](../../README.md#known-issues) breaks at cadd41e is **broken** here, even if every run kept it.
+These take the place of [the earlier verdicts](run-2027-01-06-later-checks.md#verdicts), for all 90 promises of [the list](../../test/promises/LIST.md). A promise that an open bug of the [README](../../README.md#known-issues) breaks at cadd41e is **broken** here, even if every run kept it.
 Only the first four rows were seen to break on this page. The other bugs were assigned by reading, many of them on the earlier page. F14 and F104 fit no numbered promise.
 "Held" speaks only of the runs on this page, which for the last fixes are [these](#after-the-last-fixes) and [those on the final code](#on-the-final-code). Reproductions that were aimed at single cases broke several such promises at 2b1ef41: [the journal](../bugs/README.md#bugs) has those bugs, from F110 on.
 

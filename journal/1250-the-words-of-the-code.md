@@ -1,14 +1,17 @@
-# Terms of the code
+# The manual keeps 25 terms, and this page keeps the rest
 
-This page is for those who read the code or the design. It adds to [the concepts](../concepts.md), which are all that a user needs.
-The last column gives etcd's nearest word, and is empty where etcd has no such thing.
+A review counted 99 entries in the manual's glossary, and still found words in the pages that it lacked. A reader had to learn them before any page made sense.
+So [the concepts](../docs/concepts.md) now explain the 25 that a user meets, and a package's comment explains those of its code. Adding the missing words was the other
+choice, and would have made the glossary longer without making a page easier.
+
+The old glossary follows, since the journal's pages use its words. It is not kept up to date. The last column gives etcd's nearest word.
 
 ## Nodes and leadership
 
 | term | meaning | in etcd |
 |---|---|---|
 | **incarnation** | One run of a node, with a random id that it draws at its start, so that it is never mistaken for an earlier run. Logs show it as `name#id`. The code's type for it is `head.Member`, and its comments say *process*. | |
-| **line of succession** | With [`--succession`](../operate/succession.md), the voters' right to replace the leader without the bucket. It is *open* or *shut*. A voter that uses it is an *heir*. | |
+| **line of succession** | With `--succession`, the voters' right to replace the leader without the bucket. It is *open* or *shut*. A voter that uses it is an *heir*. | |
 | **relay** | A follower that forwards the leader's entries to others, to spare the leader's link. A zone's *inlet* is the relay for the rest of that zone. | |
 | **bucket mode** | The state of a cluster whose head names no voters, because too few nodes are running or `--replicas` is 1. A write is then confirmed once the bucket has it. | |
 | **seal** | A node's irrevocable promise to reject an epoch's entries. Once enough voters have sealed an epoch, its leader cannot reach a quorum. | a vote in a later term |
@@ -34,7 +37,7 @@ The last column gives etcd's nearest word, and is empty where etcd has no such t
 | **decide** | To evaluate a write against the leader's newest state. That gives a *result*: the revision that the write saw, whether its compares held, and any refusal. | apply, which every member does |
 | **parked write** | A write that the leader has set aside while it loads a large value. It has nothing to do with a parked watcher. | |
 | **staged**, **committed**, **published** | An entry is staged when it is applied out of clients' sight, committed when a quorum or the bucket holds it, and published when clients can see it. | committed, applied |
-| **spill** | The part of the backlog that a node has moved to its disk, in `backlog/`, because the bucket is [out](../operate/outages.md). | |
+| **spill** | The part of the backlog that a node has moved to its disk, in `backlog/`, because the bucket is out. | |
 | **dedup record** | What the store remembers of a request with an id, so that a repeat gets the first result. | |
 | **large value** | A value of over 256 bytes. A state keeps only its size and checksum. | |
 
@@ -43,7 +46,7 @@ The last column gives etcd's nearest word, and is empty where etcd has no such t
 | term | meaning | in etcd |
 |---|---|---|
 | **lands**, **in doubt** | A put lands when the bucket applies it, which may be after it has returned an error. It is in doubt until its sender knows whether it landed. | |
-| **guest** | With `--succession`, a node that has [restarted in an outage](../operate/succession.md#a-restart-in-an-outage). It serves, and has no vote. | |
+| **guest** | With `--succession`, a node that has restarted in an outage. It serves, and has no vote. | |
 | **manifest** | The part of the head that lists the chunks, indexes and snapshots. The local log has a file of the same name, which lists its segments. | |
 | **tip** | The last entry that the head says the bucket holds. | |
 | **layer**, **line** | An earlier snapshot to which a later one leaves its unchanged values. Snapshots take turns between two lines, which share no layer. | |
@@ -57,7 +60,7 @@ The last column gives etcd's nearest word, and is empty where etcd has no such t
 | **mark** | A short summary of the newest head that a node has seen, by which it notices that the head has been rolled back. | |
 | **restore** | To load a state from a snapshot and the chunks after it, as every node does when it starts. `cairn restore` makes a new cluster, a *fork*, from a past moment in that way. | `etcdutl snapshot restore` |
 | **saved log** | A copy of a node's log, which it uploads for `cairn recover` when it finds the head lost, or has long had no leader. | |
-| **family** | A cluster and all that descend from it by restores. Each takes [blocks of revisions](../operate/revisions.md) that no other uses. | |
+| **family** | A cluster and all that descend from it by restores. Each takes blocks of revisions that no other uses. | |
 
 ## Watches
 
@@ -105,7 +108,7 @@ The last column gives etcd's nearest word, and is empty where etcd has no such t
 
 ## Older words
 
-[The journal](../../journal) was partly written before these were renamed.
+The journal was partly written before these were renamed.
 
 | there | now | there | now |
 |---|---|---|---|
