@@ -155,7 +155,7 @@ func TestNoFileIsTooLong(t *testing.T) {
 }
 
 func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
-	const index, bugs = "journal/README.md", "journal/bugs/README.md"
+	const index, bugs = "journal/contents.md", "journal/bugs/README.md"
 	listed := read(t, index) + strings.ReplaceAll(read(t, bugs), "](bug-", "](bugs/bug-")
 	for _, name := range files(t, ".md") {
 		if page, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(listed, page+")") {
