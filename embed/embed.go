@@ -6,7 +6,16 @@
 //
 // A node leaves its process as it found it. It does not change GOMAXPROCS, the collector's
 // settings, any limit, or any global logger or metrics registry. It handles no signal, starts no other
-// process, and never exits. See docs/guide/embedding.md.
+// process, and never exits. It does have these effects:
+//
+//   - It registers a balancer with gRPC, under a name of its own. Libraries that it imports add
+//     /debug/vars, /debug/requests and /debug/events to http.DefaultServeMux.
+//   - All the nodes of a process share one pipe, which stays open once it has been used.
+//   - On Linux they also share one event loop, which may keep a core busy while writes are
+//     frequent. It ends with the last node.
+//   - A node panics if one of its own invariants is broken, since going on could give a wrong answer.
+//
+// See docs/guide/embedding.md.
 package embed
 
 import (

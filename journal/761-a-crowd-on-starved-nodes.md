@@ -14,7 +14,7 @@ that the collector is the cause, was at most half right. It starts a stall, and 
 ## What was tried
 
 Runs of one group were side by side on a busy machine, with a core each. The figure is the worst of the five windows that the test judges, where 12,000 writes are due and 9,000 pass.
-The rows without a mechanism are experiments, since each of those keeps a promise of [the guide](../docs/reference/failover.md#when-a-node-is-left).
+The rows without a mechanism are experiments, since each of those keeps a promise of [the guide](../docs/guide/clients.md#when-a-node-is-left).
 
 | group | client | worst window | probes | `Status` calls | watch streams opened |
 |---|---|---|---|---|---|

@@ -16,6 +16,11 @@
 //
 // A fleet that leaves overloaded nodes keeps them so. Unless a report is the first trouble for a
 // while, a node is therefore left only for one that answers promptly, or as a last resort.
+// A slow probe, or leaving a node that turns out to work, counts as a mistake. From the second
+// mistake on, the pool's waits double, up to 32-fold, until there has been none for ten seconds.
+// A node that is left twice within two minutes for not answering, as when its path loses large
+// packets, takes no calls for a minute while another is ready. docs/guide/clients.md gives the
+// times within which a node is left, and the cases in which a caller still gets an error.
 //
 // The upper half is a pair of interceptors that send a failed call again. They
 // keep these invariants, which make a mistake of the pool's harmless:

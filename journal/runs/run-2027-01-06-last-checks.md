@@ -210,7 +210,7 @@ Only the first four rows were seen to break on this page. The other bugs were as
 | 43, 47, 48, 50 | **Broken**: 43 and 48 by F70, 47 and 48 by what remains of F80, 48 by F55, and 50 by F76. |
 | 64, 67 | **Broken**: 64 by F117, and 67 by F51. |
 | 54, 61 | **Broken** by X10. So is 54 by whatever breaks a promise of the brief. |
-| 23, 27, 51, 59 | Held in the runs, but **not kept in full**: each has [an exception](../../docs/guide/guarantees.md#exceptions-to-the-promises). |
+| 23, 27, 51, 59 | Held in the runs, but **not kept in full**: each has [an exception](../../test/promises/LIST.md#exceptions-to-the-promises). |
 | 2, 3, 4, 7, 8, 9, 10, 18, 19, 20, 21, 22, 26, 28, 31, 32, 36, 37, 38, 40, 56, 63, 66 | Held. |
 | 62 | Held at 2b1ef41 and 6b0235e, in the two runs of *impatient-writes*. |
 | 13, 14 | Held on the final code, at means of 2,029 and 2,940 writes a second in their faults, with 2,000 watchers and little history. That is below the brief's size, for which [other runs](run-2027-01-06-full-size.md) were made. |

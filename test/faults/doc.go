@@ -1,7 +1,7 @@
 // Package faults attacks Cairn's promises with real processes. Each test tells
 // one story of failure while stock clients load the cluster (package load), and
 // then judges all that they saw (package check) by the history in the bucket
-// (package truth). docs/guide/guarantees.md says which story attacks which promise.
+// (package truth). README.md says which story attacks which guarantee.
 //
 // The stories are scaled down by default. At full size they run one at a time:
 //

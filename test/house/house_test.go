@@ -207,11 +207,9 @@ var (
 )
 
 func TestTheKnownIssuesAreTheTestsThatAreMarkedAsExpectedToFail(t *testing.T) {
-	const page = "docs/known-issues.md"
-	_, ofClients, _ := strings.Cut(read(t, "docs/guide/compatibility.md"), "\n### Faults that show on etcd too\n")
-	ofClients, _, _ = strings.Cut(ofClients, "\n#")
+	const page = "test/known/README.md"
 	named := map[string]bool{}
-	for _, match := range namedTest.FindAllStringSubmatch(read(t, page)+ofClients, -1) {
+	for _, match := range namedTest.FindAllStringSubmatch(read(t, page), -1) {
 		named[match[1]] = true
 	}
 	for _, pattern := range []string{"*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go"} {
@@ -227,5 +225,20 @@ func TestTheKnownIssuesAreTheTestsThatAreMarkedAsExpectedToFail(t *testing.T) {
 	}
 	for name := range named {
 		t.Errorf("%s names %s, which is not marked", page, name)
+	}
+}
+
+var issueNumber = regexp.MustCompile(`(?m)^(?:\*\*|\| )(\d+)[. ]`)
+
+func TestEveryKnownIssueHasARowAmongTheTests(t *testing.T) {
+	numbers := func(page string) (all []string) {
+		for _, match := range issueNumber.FindAllStringSubmatch(read(t, page), -1) {
+			all = append(all, match[1])
+		}
+		return all
+	}
+	issues, rows := numbers("docs/known-issues.md"), slices.Compact(numbers("test/known/README.md"))
+	if len(issues) == 0 || !slices.Equal(issues, rows) {
+		t.Errorf("docs/known-issues.md has the issues %v, and test/known/README.md has rows for %v", issues, rows)
 	}
 }

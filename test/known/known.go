@@ -1,4 +1,4 @@
-// Package known marks the tests of bugs that are still open, which docs/known-issues.md lists.
+// Package known marks the tests of bugs that are still open, which docs/known-issues.md lists. README.md maps those to their tests.
 //
 // Such a test is written as if the bug were fixed. Its first line is a call of [Bug] or [SlowBug], which runs the
 // rest in a second process and expects it to fail there. Whoever fixes the bug deletes that line.
@@ -32,7 +32,7 @@ func Bug(t *testing.T, id, symptom string) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of bug %s can't run here:\n%s", id, output)
 	case err == nil:
-		t.Fatalf("bug %s did not show. If it is fixed, unmark this test and take it out of docs/known-issues.md:\n%s", id, output)
+		t.Fatalf("bug %s did not show. If it is fixed, unmark this test and take it out of test/known/README.md and docs/known-issues.md:\n%s", id, output)
 	case !regexp.MustCompile(symptom).Match(output):
 		t.Fatalf("the test of bug %s failed, but not with %q: %v\n%s", id, symptom, err, output)
 	}

@@ -181,7 +181,9 @@ func TestEveryRPCHasARowInTheDocumentation(t *testing.T) {
 		}
 	}
 	require.Len(t, names, 49)
+	_, calls, _ := strings.Cut(string(document), "\n## The calls\n")
+	calls, _, _ = strings.Cut(calls, "\n#")
 	for _, name := range names {
-		assert.True(t, strings.Contains(string(document), "| `"+name+"` |"), name)
+		assert.Regexp(t, "(?m)^\\|.* `"+name+"`(,.*)? \\|", calls)
 	}
 }

@@ -260,7 +260,7 @@ func TestWhatIsLeftOfABlockLastsThroughTheLongestOutageOfTheBusiestCluster(t *te
 	}
 }
 
-// docs/guide/guarantees.md gives this figure, in the exception to promise 23.
+// test/promises/LIST.md gives this figure, in the exception to promise 23.
 func TestARestoreKeepsItsHistoryForNineBillionWrites(t *testing.T) {
 	source := newTestFamily(t).found(1)
 	r := source.restore()
