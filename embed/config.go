@@ -38,7 +38,7 @@ type Config struct {
 	Name     string
 	Zone     string
 	ReadOnly bool
-	// Light is for a node that serves clients without a vote: see docs/operate/light-nodes.md.
+	// Light is for a node that serves clients without a vote: see docs/operate/sizing.md.
 	Light bool
 	// EncryptionKeyFile is for a cluster that [InitEncrypted] has made, or that has no Bucket.
 	EncryptionKeyFile string
@@ -64,7 +64,7 @@ type Config struct {
 	ConfirmFromDisk                     bool
 	Lease, LeaderTimeout, FlushInterval time.Duration
 
-	// Succession is "off", the default, "auto" or "always". It and TrustDisks are trades: read docs/operate/succession.md first.
+	// Succession is "off", the default, "auto" or "always". It and TrustDisks are trades: read docs/operate/settings.md first.
 	Succession string
 	TrustDisks bool
 

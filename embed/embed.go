@@ -48,7 +48,7 @@ func Init(ctx context.Context, bucket string) error {
 	return err
 }
 
-// InitEncrypted is Init for a cluster that is encrypted with the first key in a file. See docs/operate/encryption.md.
+// InitEncrypted is Init for a cluster that is encrypted with the first key in a file. See docs/operate/security.md.
 func InitEncrypted(ctx context.Context, bucket, keyFile string) error {
 	if keyFile == "" {
 		return errors.New("the name of the key file is empty")

@@ -23,7 +23,7 @@ a stall does not wait for it. A follower that has stalled for 500 ms, and has no
 We kept the first as well, for three lines. A leader that was cut off has neither stalled nor lost its lease, so only its peers can warn it.
 
 The simulation has a story for each, `TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew` and `TestHaltedNodesDeposeALeaderThatWasCutOff`,
-and a planted mistake that each story catches. [The guide](../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed) lists what is still not covered.
+and a planted mistake that each story catches. [The guide](../docs/operate/recovery.md#what-cannot-be-noticed) lists what is still not covered.
 
 ## A wrong guess
 

@@ -13,7 +13,7 @@ found its own head when the bucket came back, and answered a stale read, in the 
 | Require a read from the last few seconds before each such put | With a bucket slower than that, the last node could never write. |
 | **Treat 500 ms without voters or a landed put as a stall** | It uses the read that follows a stall, and one read ends it however slow that is. |
 
-Only the last was built. The gap is now the first second of the cut, where it was the whole lease. [The guide](../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed) says so.
+Only the last was built. The gap is now the first second of the cut, where it was the whole lease. [The guide](../docs/operate/recovery.md#what-cannot-be-noticed) says so.
 With real processes we put the head back, and ended the outage, 0.5, 1, 1.5 and 2 s after the successor's first write. Before, the old leader confirmed a
 used revision in all four. Now it halts in the last three, and still confirms one in the first.
 

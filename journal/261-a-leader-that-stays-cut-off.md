@@ -17,4 +17,4 @@ seconds to put the takeover off, and then put the old head back. The old leader 
 Each half has a planted mistake, and `TestALeaderThatIsReplacedLongAfterItWasCutOffDoesNotGoOnEither` catches both.
 
 The gap of about a second is not closed, and we found no simple rule that would close it. A put that is already on its way lands if the head that it expects is put back, whatever its
-sender has learned since. [The guide](../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed) now states the gap as it is.
+sender has learned since. [The guide](../docs/operate/recovery.md#what-cannot-be-noticed) now states the gap as it is.

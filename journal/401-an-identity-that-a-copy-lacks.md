@@ -37,7 +37,7 @@ The check is the node's, so stock clients are covered. It costs a get and a list
 - **`CheckLineage` stays.** I expected to delete it. But a move keeps the disks, which may hold confirmed writes, so a disk cannot be tied to an identity, and
   only the history shows that it has run on the other branch.
 
-[471](471-adopting-closes-the-original.md) has `adopt` close the original. What remains is in [the guide](../docs/reference/recovery.md#copies-that-cannot-be-noticed).
+[471](471-adopting-closes-the-original.md) has `adopt` close the original. What remains is in [the guide](../docs/operate/recovery.md#what-cannot-be-noticed).
 
 ## Tests
 

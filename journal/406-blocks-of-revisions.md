@@ -14,7 +14,7 @@ A stock client's watch sends a revision and nothing else, and a restored store m
 2. **Room for good does not fit.** Nobody knows which restore is a drill. A year at 200,000 writes a second is 6.3 × 10^12 revisions, which fits under 10^14 fifteen times. So blocks start small, and a running history must sometimes pass over others.
 3. **etcd keeps to no block,** and refuses no watch from the future.
 
-[The manual](../docs/operate/revisions.md#limits) states what follows from these.
+[The manual](../docs/operate/backup.md#why-revisions-jump) states what follows from these.
 
 ## Options
 

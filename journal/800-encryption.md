@@ -1,6 +1,6 @@
 # Encryption, and changing its key in place
 
-Whoever could read the bucket or a disk could read every secret. [The guide](../docs/operate/encryption.md) and [the format](../docs/reference/formats/encryption.md) say what was built.
+Whoever could read the bucket or a disk could read every secret. [The guide](../docs/operate/security.md#encryption) and [the format](../docs/reference/formats/encryption.md) say what was built.
 The options below were weighed on paper. Only the chosen ones were built and timed.
 
 | what is encrypted | |

@@ -20,7 +20,7 @@ func takingRevisions(cmd *cobra.Command) *cobra.Command {
 		}
 		err := run(cmd, args)
 		if errors.Is(err, revisions.ErrUnclaimed) {
-			return fmt.Errorf("%w. Run this again. If that object is out of reach for good, add --%s: see docs/operate/revisions.md", err, name)
+			return fmt.Errorf("%w. Run this again. If that object is out of reach for good, add --%s: see docs/operate/backup.md", err, name)
 		}
 		return err
 	}

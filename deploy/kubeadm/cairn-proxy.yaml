@@ -1,4 +1,4 @@
-# The API server's way to the nodes, for /etc/kubernetes/manifests on each control-plane machine: see docs/operate/kubernetes.md.
+# The API server's way to the nodes, for /etc/kubernetes/manifests on each control-plane machine: see docs/operate/deploy.md.
 # Set the image, the three machines' addresses, and the cluster's id as `cairn status` prints it.
 apiVersion: v1
 kind: Pod

@@ -1,4 +1,4 @@
-# A node, for /etc/kubernetes/manifests on each control-plane machine: see docs/operate/kubernetes.md.
+# A node, for /etc/kubernetes/manifests on each control-plane machine: see docs/operate/deploy.md.
 # Set the image, the bucket and the zone, and replace 10.0.0.1 by this machine's address.
 apiVersion: v1
 kind: Pod

@@ -83,7 +83,7 @@ spec:
             - name: POD_NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
-            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/zones.md.
+            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/sizing.md.
             - name: POD_ZONE
               valueFrom:
                 fieldRef:

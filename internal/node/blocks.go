@@ -48,7 +48,7 @@ func (m *member) watchBlockEnd(ctx context.Context) {
 		}
 		if last.Contains(state.Revision()) {
 			warning.Do(func() {
-				m.logger.Error("the cluster has used up its block of revisions, and refuses writes until its leader has taken another; see docs/operate/revisions.md")
+				m.logger.Error("the cluster has used up its block of revisions, and refuses writes until its leader has taken another; see docs/operate/backup.md")
 			})
 		}
 	})

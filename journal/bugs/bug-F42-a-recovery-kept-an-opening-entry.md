@@ -28,7 +28,7 @@ To rank the other higher would bring back, after an ordinary takeover, writes of
 
 **Its cost.** It takes `--accept-loss` if the voters are lost between an ordinary takeover and its first write, and a log survives with entries that the takeover dropped.
 
-**Not covered.** A second winner that left no record and went on past its opening entry has led like any other, and its log still ranks highest. See [what cannot be noticed](../../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed).
+**Not covered.** A second winner that left no record and went on past its opening entry has led like any other, and its log still ranks highest. See [what cannot be noticed](../../docs/operate/recovery.md#what-cannot-be-noticed).
 
 **Attacked** at b89f418, with real processes. In 131 recoveries, all nodes had been killed under load within 0.2 s of a bid. None was refused, and none lost a write that its plan said it would keep.
 The refusal came only when a leader that was cut off had logged 14 MB that nobody else got, and the next had written nothing. There both ways of going on kept every confirmed write.

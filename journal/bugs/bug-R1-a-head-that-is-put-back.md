@@ -42,7 +42,7 @@ Stories whose limits assumed the old count of requests were replaced. Five keep 
 and that of two voters two announcements. `TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds` now puts the record back too, or the rollback would be noticed.
 
 **What is left.** If the records are put back or destroyed with the head, no fix is possible: the bucket is then just as it would be had the others died at that head, and a node that is cut off must go on from that.
-[The guide](../../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed) lists these cases.
+[The guide](../../docs/operate/recovery.md#what-cannot-be-noticed) lists these cases.
 
 **The second fix, attacked.** Two things broke: [T1](bug-T1-two-winners-of-one-epoch.md), which was older, and [T2](bug-T2-two-puts-outlast-a-renewal.md). Otherwise the simulation, run with and without the fix, found no lost write or stale read.
 It tried one node and three, with and without voters, puts of 2, 3 and 5 s, leases of 1 to 15 s, a kill, an outage just after a win, and a clean stop. It measured these further costs:

@@ -14,5 +14,5 @@ We did not have the keeper delete old records: a delete may land late, on the re
 
 **Cost.** One put a minute for each node, about $0.22 a month. Each read of the records still takes a request for each, so those of names that will not return are best deleted.
 
-**Attacked.** An unreadable record that was passed over could hide a rollback, as a damaged one [still can](../../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed). A put that hung could land on a newer one, which a story shows: see
+**Attacked.** An unreadable record that was passed over could hide a rollback, as a damaged one [still can](../../docs/operate/recovery.md#what-cannot-be-noticed). A put that hung could land on a newer one, which a story shows: see
 [R1](bug-R1-a-head-that-is-put-back.md). Both are fixed there: puts are conditional, and a winner waits for a record unless the cluster has served for an hour since it was written.

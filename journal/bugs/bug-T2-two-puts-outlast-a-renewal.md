@@ -51,7 +51,7 @@ With holders alone, as in the table above, none of 32 gave up a lease of 10 s, a
 It names `E - c`, rounded down, where `E` is the lease's expiry in the committed state and `c` the leader's clock, with the time since and 200 ms added.
 
 1. The clock is asked for as a linearizable read is. So the leader had no successor then, and the state has every confirmed revocation.
-2. `E` is committed, so every later leader inherits it, after a rollback too unless that [cannot be noticed](../../docs/reference/recovery.md#rollbacks-that-cannot-be-noticed). A renewal never lowers it, whether it commits or is lost.
+2. `E` is committed, so every later leader inherits it, after a rollback too unless that [cannot be noticed](../../docs/operate/recovery.md#what-cannot-be-noticed). A renewal never lowers it, whether it commits or is lost.
 3. A lease expires only once a leader's clock has passed its expiry. This leader's runs no faster than time does. A successor's goes on from the stamp of its last entry,
    which is a reading of an earlier leader's, and it stands still in between. So no leader's clock passes `E` sooner than `E - c` from now.
 4. If an expiry is already on its way to the bucket, the clock is past `E`, and no early answer is given.

@@ -1,7 +1,7 @@
 package abuse
 
 // These neighbours mean no harm, and only have much to do. Beside each, a modest client must have no
-// failed call and no lost lease. With -full it must also have the p99 that docs/operate/limits.md aims at.
+// failed call and no lost lease. With -full its p99 is judged too.
 
 import (
 	"cmp"

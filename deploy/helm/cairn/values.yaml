@@ -10,7 +10,7 @@ nodes: 3
 # So many of the nodes vote. The rest serve reads and watches.
 voters: 3
 
-# More nodes, which only serve clients, from a small disk: see docs/operate/light-nodes.md. They have a Service of their own, NAME-light,
+# More nodes, which only serve clients, from a small disk: see docs/operate/sizing.md. They have a Service of their own, NAME-light,
 # for which the certificate must be good too. With as much storage as the others, one of them takes the place of a voter that is lost.
 light:
   nodes: 0
@@ -49,7 +49,7 @@ tls:
   clientCertificates: true
 
 encryption:
-  # A secret whose item `keys` is the key file: see docs/operate/encryption.md. Give it from the first install. Edit the secret to change the key.
+  # A secret whose item `keys` is the key file: see docs/operate/security.md. Give it from the first install. Edit the secret to change the key.
   secretName: ""
 
 zones:

@@ -119,7 +119,7 @@ func (m *mover) explain(ctx context.Context, failure error) error {
 	if failure == nil || m.switched {
 		return failure
 	}
-	const remedy = "since a switch was begun: run it again with --switch, or see docs/operate/live-import.md for how to give up"
+	const remedy = "since a switch was begun: run it again with --switch, or see docs/operate/migration.md for how to give up"
 	switch fences, err := m.fences(ctx); {
 	case len(fences) > 0:
 		return fmt.Errorf("%w. etcd takes no writes, %s", failure, remedy)

@@ -3,7 +3,7 @@
 //
 // It keeps nothing of its own: the cluster's revision says how far it has come, and the cluster takes
 // each revision only once. So it may be killed at any point, and two may run at once.
-// See docs/operate/live-import.md and journal/715-following-a-live-etcd.md.
+// See docs/operate/migration.md and journal/715-following-a-live-etcd.md.
 package follow
 
 import (

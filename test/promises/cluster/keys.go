@@ -56,7 +56,7 @@ func (r *runner) awaitKeys(old string, most int) (string, error) {
 	return "", fmt.Errorf("the change from key %q is stuck at %v", old, head.Body.Encryption)
 }
 
-// changeKey does what docs/operate/encryption.md says, but keeps the old keys in the file. It calls begun once the new one encrypts.
+// changeKey does what docs/operate/security.md says, but keeps the old keys in the file. It calls begun once the new one encrypts.
 func (r *runner) changeKey(begun func()) error {
 	old, err := r.awaitKeys("", 1)
 	if err = errors.Join(err, r.addKey()); err == nil {

@@ -59,7 +59,7 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/zones.md.
+            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/sizing.md.
             - name: POD_ZONE
               valueFrom:
                 fieldRef:
