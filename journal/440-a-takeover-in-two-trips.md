@@ -25,7 +25,7 @@ that finds it must either stop for good or risk two histories. At 50 to 300 ms a
 | **A notice beside the bid; then the record beside the read** | 2 | Built. |
 
 The notice is only the put that the read must follow. Whoever finds one waits 562 ms and reads again, and a winner goes by its early read only if its record lands within 500 ms.
-So a dead loser costs half a second, and never stops anyone. This adds a reliance on clocks' rates, which the lease has already. [The protocol](../docs/design/protocol.md#notices) has the rules.
+So a dead loser costs half a second, and never stops anyone. This adds a reliance on clocks' rates, which the lease has already. [notice.go](../internal/replication/protocol/notice.go) has the rules.
 
 A quicker winner also confirms sooner. If the head is put back between its bid and its first write, it now serves until its next flush, as it would have if that had come a trip later. Its record stops all others, and its log is saved.
 

@@ -4,7 +4,7 @@
 the commit's length, and imitate the timers of etcd's client when it guessed wrong. That took 713 lines with `userrenewal.go`, and left five bugs open: T3, E4, F32, F97
 and F102. Each fix had made the next. Outside checks also measured half of etcd's rate. An idle fleet kept the disks and the bucket busy.
 
-**The decision** is in [docs/design/key-leases.md](../docs/design/key-leases.md). One bit in the log says whether a lease's deadline is in the leader's memory.
+**The decision** is in [the design](../docs/design/protocol.md#key-leases). One bit in the log says whether a lease's deadline is in the leader's memory.
 
 ## Options
 

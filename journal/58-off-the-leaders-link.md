@@ -16,7 +16,7 @@ confirmed 21,700-23,200 with it and 22,600-24,500 with `--peer-compression=false
 
 Then the leader stuck at 430-520 MB/s with cores to spare, while its voters sent nothing. We thought of having learners *pull*
 committed entries from a follower, but that needs a second copy of the windows and rewinding, and its own argument for safety.
-Instead the leader still runs each learner's stream, and a voter only [fills in the entries](../docs/design/protocol.md#relaying-relaygo)
+Instead the leader still runs each learner's stream, and a voter only [fills in the entries](../internal/replication/protocol/relay.go)
 (567b716). For safety that is one more lossy network, which the simulation already has. It costs a hop, so it is on only above 256 MiB/s.
 
 The hard part was when to give a relay up.

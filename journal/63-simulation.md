@@ -2,7 +2,7 @@
 
 The protocol had never run under faults when the simulation was written. Its first 500 seeds found no lost write and no
 stale read, which could as well have meant that it was blind. So the measure of every choice below is how often it catches
-a bug that was put in on purpose. [docs/design/simulation.md](../docs/design/simulation.md) describes the result.
+a bug that was put in on purpose. [The design](../docs/design/testing.md#the-simulation) describes the result.
 
 ## Which faults, and when
 

@@ -5,7 +5,7 @@ Decision: behind `--succession`, off by default, the head awards the next 99 epo
 ## The problem
 
 One failure was left in which etcd goes on and Cairn did not: the leader's death while the bucket is out. Under Kubernetes that cost 92 s and 30,751 failed requests, with two healthy voters.
-With 2 s puts a failover took 4 s. [The design](../docs/design/succession.md) has the rules that we ended with.
+With 2 s puts a failover took 4 s. [succession.go](../internal/replication/protocol/succession.go) has the rules that we ended with.
 
 ## The options
 

@@ -5,7 +5,7 @@ Decision: with `--succession`, a node that restarts during an outage borrows its
 ## The problem
 
 A starting node takes a head, a state, its peers' keys and their trust from the bucket. So with [the line](700-the-line-of-succession.md) a cluster outlasted its leader, but that node stayed away for the rest of the outage.
-[The design](../docs/design/succession.md#guests) has the rules.
+[guest.go](../internal/replication/protocol/guest.go) has the rules.
 
 ## The options
 

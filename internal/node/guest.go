@@ -20,7 +20,7 @@ import (
 )
 
 // While a node with a pass waits for the bucket at its start, it also asks the others for a loan. If that comes first
-// it starts as a guest, and makes its checks of the bucket once that answers. See docs/design/succession.md.
+// it starts as a guest, and makes its checks of the bucket once that answers. See docs/design/protocol.md.
 
 const (
 	// borrowInterval is the bucket's head start, and the pause between rounds of the peers.

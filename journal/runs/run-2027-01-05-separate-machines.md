@@ -133,7 +133,7 @@ go run ./bench load --generators 8 --prefix /gN/ --scale 1.25 --tasks 12 --rate 
     --duration 15s --takeover --endpoints LEARNERS
 ```
 
-**Those settings are for this size.** Five voters make four [relays](../../docs/design/protocol.md#relaying-relaygo). The default `--recent-bytes`
+**Those settings are for this size.** Five voters make four [relays](../../internal/replication/protocol/relay.go). The default `--recent-bytes`
 is two seconds of such a load, and a learner that falls further behind must go to the bucket. With the default `GOGC` the
 leader collects every 3 or 4 s. Together they took a node from 12-14 GB of memory to 16-18.
 

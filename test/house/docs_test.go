@@ -57,15 +57,15 @@ var (
 	citedFunc    = regexp.MustCompile("`(\\w+\\.\\w+)`")
 )
 
-// The walks name a method as Type.Method, and a function or a type as package.Name.
-func TestEveryFunctionThatAWalkThroughTheCodeNamesExists(t *testing.T) {
+// The design names a method as Type.Method, and a function or a type as package.Name.
+func TestEveryFunctionThatTheDesignNamesExists(t *testing.T) {
 	declared := map[string]bool{}
 	for _, name := range files(t, ".go") {
 		for _, match := range declaredFunc.FindAllStringSubmatch(read(t, name), -1) {
 			declared[cmp.Or(match[1], path.Base(path.Dir(name)))+"."+match[2]] = true
 		}
 	}
-	for _, page := range []string{"docs/design/life-of-a-write.md", "docs/design/life-of-a-lagging-watch.md"} {
+	for _, page := range []string{architecture, "docs/design/protocol.md", "docs/design/storage.md", "docs/design/testing.md"} {
 		for _, match := range citedFunc.FindAllStringSubmatch(read(t, page), -1) {
 			if !declared[match[1]] {
 				t.Errorf("%s names %s, which the code lacks", page, match[1])

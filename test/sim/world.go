@@ -10,7 +10,7 @@
 // bucket.go). process.go stands in for package node, network.go for peer, and
 // values.go for history.
 //
-// docs/design/simulation.md says what is modelled, and what is not.
+// docs/design/testing.md says what is modelled, and what is not.
 package sim
 
 import (

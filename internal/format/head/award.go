@@ -10,7 +10,7 @@ import (
 const turns = 99
 
 // An Award sets the epochs through Last aside for the head's voters, who may take them
-// without a put. It is zero unless the epoch was won with --succession. See docs/design/succession.md.
+// without a put. It is zero unless the epoch was won with --succession. See docs/design/protocol.md.
 type Award struct {
 	// ID is the counter of the head that made it.
 	ID   uint64      `json:"id"`

@@ -12,6 +12,8 @@ import (
 // A machine that is put back with its memory has the same incarnation, and has forgotten what it did since. A leader
 // can find that out, since only it makes the entries and the heads of its epoch. It then has no say in closing
 // that epoch: its log may lack confirmed writes, and may have others in their place.
+//
+// This cannot help if the leader first hears only nodes that lack the entries it forgot, or hears none and finds no chunk of them.
 
 // checkOwnEntries takes in where another node's log ends.
 func (m *Machine) checkOwnEntries(theirs entry.Position) {

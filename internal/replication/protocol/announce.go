@@ -12,6 +12,10 @@ import (
 // records. So nothing is confirmed on a head's word until its holder has announced it: has put
 // a record that tells of it, and has afterwards found it in place and unopposed. A rival does the
 // reverse, for it puts the head and then reads the records. One of the two sees the other.
+//
+// A bid that lands on a head that was put back gives an epoch a second winner. At most one of the two is announced. The
+// other appends nothing, and its word closes nothing. A node takes Appends from only one of them, and both name the same
+// voters, so a takeover from either head finds what was confirmed.
 
 // An announcement is the state of that for one head.
 type announcement struct {

@@ -8,7 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// Succession says when a voter may replace the leader without the bucket. See docs/design/succession.md.
+// Succession says when a voter may replace the leader without the bucket. See docs/design/protocol.md.
 //
 // It gains a failover that takes no longer on a slow bucket, or in an outage. It is off because, while the line is open,
 // a leader that loses its quorum cannot go on through the bucket. Turn it on where the loss of the leader while the bucket

@@ -12,6 +12,17 @@ import (
 // the position that it had committed, until a winner dismisses it (dismissal.go).
 //
 // No rule of writes, uploads or announcements takes a Vouch for evidence.
+//
+//  1. A leader becomes a caretaker only if it was serving with several voters, and no head of its own, landed or in
+//     doubt, names an entry that it has not committed. It commits and uploads nothing, and renews no key lease.
+//  2. It answers a read once a quorum of the head's voters, and of any set that its put in doubt names, have said since
+//     the read began, under their disk leases, that they have not been dismissed.
+//  3. It ends when it is dismissed or halts, when it has heard no quorum for a lease, and when its read lease is over.
+//  4. A seal dismisses at once if it is for an heir, for a saved log, or for a bidder whose lease is shorter than the
+//     head's. So does the seal of a node that is stopping, and of a holder that is no caretaker.
+//  5. A recovery takes the nodes that it gives up for a caretaker's quorum, unless the head names an entry of its own epoch.
+//
+// test/model/caretaker checks these rules, and journal/1040-a-caretaker-for-reads.md has the argument.
 
 // A caretaker is what is left of a leader. It knows nothing of later heads.
 type caretaker struct {

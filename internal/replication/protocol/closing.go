@@ -9,6 +9,19 @@ import (
 
 // This file says when an epoch is closed, so that nothing more can be confirmed in it, and what a node does and reports when it
 // is asked to seal one. All of it bears on safety, but for receiveSeal's reasons to stay silent.
+//
+// Of n voters, w confirm a write, so any r = n-w+1 (Head.Seals) include one of every quorum. docs/design/protocol.md
+// and the planted mistakes name the rules by letter:
+//
+//   - (a) byVoters: r of the very incarnations that the head names have sealed the epoch.
+//   - (b) byHolder: the process that led it has stopped. It must have announced its own win and dismissed its
+//     predecessors, and must not be bound by the line of succession, or another might have served.
+//   - (c) byDisks: every voter's node has answered this attempt, and r of their disks remember the incarnation that the
+//     head names. An empty node may answer for a machine that is gone. This assumes that fewer than w disks were
+//     rolled back or emptied at once.
+//   - (d) byBucketOnly: there are no voters, and the head is released or has stood for 1.1 leases.
+//   - (e) byOwnDisk: see alone.go. No other node can take this one's word, since only its own bid tests the head that it judged by.
+//   - (f) byTrust: as (a), but a later process counts too if it has Config.TrustDisks and its disk remembers the voter.
 
 // A poll is one round of questions to a head's voters and its holder.
 type poll struct {

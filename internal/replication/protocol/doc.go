@@ -1,7 +1,7 @@
 // Package protocol is Cairn's replication as a state machine. It has no sockets,
 // disks, clocks, goroutines or locks: a driver feeds it inputs, and it asks an Env
-// for whatever touches the world. docs/design/protocol.md has the rules and the
-// reasons for them; each file here holds one section.
+// for whatever touches the world. docs/design/protocol.md explains the main rules,
+// and the comment at the top of each file has that file's part in full.
 //
 // Inputs only record facts. Settle then does whatever the facts allow, so no
 // step depends on which input came last, and a lost message or a failed request

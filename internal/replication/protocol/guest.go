@@ -7,7 +7,11 @@ import (
 
 // A guest is a process that has started in an outage, with a head and a state that a follower lent it. It has
 // checked nothing against the bucket. So it only follows: it seals nothing, asks the bucket for nothing, and is
-// given no vote. See docs/design/succession.md.
+// given no vote.
+//
+// It is a new incarnation, so no quorum counts it, and it holds nothing that a learner could not. The borrowed head must
+// pass the marks on its disk, as the bucket's would have to. That disk keeps every committed entry that it had, so a later
+// takeover may still count it. When the bucket answers, the guest makes every check of an ordinary start.
 
 // settleGuest is all that a guest does.
 func (m *Machine) settleGuest() {

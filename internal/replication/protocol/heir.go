@@ -3,7 +3,15 @@ package protocol
 import "github.com/cairn-kv/cairn/internal/format/entry"
 
 // An heir is a voter that takes an epoch which the head has awarded it. It closes the earlier epochs
-// as a bidder does (takeover.go), but serves first, and claims the head when it can. See docs/design/succession.md.
+// as a bidder does (takeover.go), but serves first, and claims the head when it can.
+//
+//  1. It asks for seals of every epoch before its turn, and needs a quorum, itself included. Only a process that the head
+//     names, and to which the line of that same award is open, answers.
+//  2. It starts bound, appends its opening entry at once, and serves when a quorum has that.
+//  3. It uploads and deletes nothing until its claim, its first put of the head, has landed. It stays bound until that is announced.
+//  4. Until the claim lands it commits under its predecessor's outage lease. A leader gives those times relative to the clock
+//     reading in the voter's last Ack, so a slow message only shortens them.
+//  5. A recovery therefore waits out the outage lease if the nodes that it gives up may include a quorum, with or without the holder.
 
 // heardLine is the latest word on the line. Appends may overtake each other, so it has their order.
 type heardLine struct {

@@ -12,6 +12,9 @@ import (
 //
 // The outage lease covers nothing but commits by a quorum. Bucket mode, uploads and deletes
 // all end with the leader lease.
+//
+// It runs from when the last put of the head was sent, and if a put in doubt names a shorter one, that counts. A leader that has
+// heard no quorum for a lease has none until a later put lands. A recovery takes longer than that, so nodes that sleep through one commit nothing.
 
 // DefaultOutageLease outlasts the longest outages that the large object stores have had.
 const DefaultOutageLease = 6 * time.Hour

@@ -9,7 +9,25 @@ import (
 
 // While the line of succession is open, a voter may have replaced the leader with no trace in the
 // bucket. So the leader is bound: it takes the bucket's word for nothing. It is free again once a quorum has
-// heard that the line is shut, since an heir needs a quorum that has not. See docs/design/succession.md.
+// heard that the line is shut, since an heir needs a quorum that has not.
+//
+//  1. The head's award gives each of the next epochs to one voter. A bid over such a head takes the epoch after the last
+//     turn, and its seals cover every turn, whatever the bidder's own setting is. So do a saved log's seal and a recovery.
+//  2. A put that changes the voters or the outage lease makes a new award, and is announced.
+//  3. A leader opens the line only while a quorum holds its opening entry and all that a head names or may name, and no
+//     change of the award is under way. Each Append says whether it is open, and a voter remembers the latest word, in memory.
+//  4. A bound leader's heads name only committed entries, and keep the award. The head vouches for none of its reads, it
+//     changes nothing in the bucket while it hears no quorum, and its word alone does not close its epoch.
+//  5. It is free once a quorum has answered a probe that said that the line is shut. If it opens the line again before
+//     then, the answers so far count for nothing.
+//
+// The quorum that seals for an heir and the one that frees a leader share a voter. If that sealed first, it never answers the
+// probe. If it answered first, it seals for no heir until the line has opened again. So a leader that has an heir is bound
+// for good, and all that it has confirmed is on a quorum, which the heir's seals meet.
+//
+// A turn belongs to one process, and seals are forgotten only with the incarnation that gave them. So each epoch has one
+// author, though no vote is written to a disk. A head that is put back has the same award, so that a bid from it seals
+// every turn, or else a record tells of a later head. test/model/succession checks these rules.
 
 // calmLeases is for how many leases SuccessionAuto keeps the line open after the bucket last ailed.
 const calmLeases = 4

@@ -10,6 +10,11 @@ import (
 
 // The records may have been put back with the head. What was flushed since is still there as
 // a rule, for to put objects back deletes none. So whoever goes by the records also looks for that.
+//
+//  1. A chunk after the tip that ends in an entry of a later epoch is a trace, and counts as a record does. A recovery's jump is none.
+//  2. So is an index that goes on from the tip, in any epoch, or a later one beyond a gap, which the retention may have made.
+//  3. A winner looks once after its bid has landed, and appends nothing before that. For it an entry of its own epoch is a trace too.
+//  4. Chunks beyond the tip by the head's own leader are no trace: see tail.go.
 
 // readEvidence is one attempt at both. A winner looks by itself, and only once: see traceWin.
 // Each request is hedged by itself, so the attempt takes as long as the slowest of their fastest copies.

@@ -5,7 +5,7 @@
 // All that is confirmed must be one history, and a leader that the head vouches for must have all of it.
 //
 // An acknowledgement arrives at once or never: a late one only delays what the leader does with it.
-// There is no clock, and the voters never change. docs/design/succession.md has the rules.
+// There is no clock, and the voters never change. The rules are at the top of package protocol's succession.go, heir.go and guest.go.
 package succession
 
 import (
