@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -14,7 +15,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"regexp"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -30,9 +30,8 @@ const (
 )
 
 var (
-	only    = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
-	load    = flag.Float64("load", 0.65, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
-	reserve = flag.Int("reserve", runtime.NumCPU()/16*2, "how many cores the reserved stages get; with 0, the pools take turns")
+	only = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
+	load = flag.Float64("load", 0.55, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
 )
 
 var began = time.Now()
@@ -77,7 +76,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.Remove(mountPoint)
-	pools, err := newPools(*reserve, *load, mountPoint)
+	pools, err := newPools(*load, mountPoint)
 	if err != nil {
 		return err
 	}
@@ -92,27 +91,26 @@ func run(ctx context.Context) error {
 	defer cancel()
 	start := func(p *pool, jobs []*job) {
 		running.Go(func() { p.run(ctx, costs.longestFirst(jobs, p, filter), report.add) })
-		if *reserve == 0 {
-			running.Wait()
-		}
 	}
-	// Work that goes by no clock need not wait for the other builds. Nor need anything wait for the last pool's, which are for other platforms.
-	last := len(pools) - 1
-	for _, group := range [][]*pool{pools[:1], pools[1:last], pools[last:]} {
-		jobs, err := prepare(ctx, rows, group)
+	// All that only computes goes first, each pool once it is built. The online pool's builds are the longest, so nothing waits for them.
+	var jobs []*job
+	for _, built := range [][]*pool{{pools.idle}, {pools.confined, pools.quiet, pools.shared}, {pools.online}} {
+		more, err := prepare(ctx, rows, built)
 		if err != nil {
 			return err
 		}
-		if len(jobs) == 0 {
-			continue
-		}
+		jobs = append(jobs, more...)
+		start(built[0], more)
+	}
+	// Tests that go by the clock then have the machine to themselves. A priority would not protect
+	// them from a neighbour on the same physical core, or from a host that withholds what is over its share.
+	for _, p := range []*pool{pools.quiet, pools.shared} {
+		running.Wait()
 		// A node's syncs must not wait behind what the builds wrote.
 		if err := exec.CommandContext(ctx, "sync", "--file-system", workDir).Run(); err != nil {
-			return fmt.Errorf("sync: %w", err)
+			return fmt.Errorf("sync: %w", cmp.Or(context.Cause(ctx), err))
 		}
-		for _, p := range group {
-			start(p, jobs)
-		}
+		start(p, jobs)
 	}
 	running.Wait()
 	if ctx.Err() != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -32,9 +33,9 @@ type pool struct {
 const (
 	// jobsPerCoreMax bounds the jobs that use next to nothing.
 	jobsPerCoreMax = 8
-	// reservedLoad is -load for the reserved cores, whose few jobs are steady.
-	reservedLoad = 0.85
-	// confinedLoad is the same for the confined ones.
+	// quietLoad is -load for the quiet pool, whose bursts must never have to wait.
+	quietLoad = 0.3
+	// confinedLoad is the same for the confined pool's cores.
 	confinedLoad = 0.75
 	// onlineNice puts the online pool after all but the idle one.
 	onlineNice = 10
@@ -48,13 +49,21 @@ const (
 //go:embed isolate.sh
 var isolate string
 
-// newPools returns these:
-//   - "idle" takes only the time that the others leave. It suits work that goes by no clock.
-//   - "shared" gives each job namespaces of its own, with a disk at mountPoint, and no network but loopback.
-//   - "reserved" does too, on cores that the shared jobs do not use.
-//   - "confined" does too, on a few of the shared cores and at a lower priority. It suits tests that would take every core that they can get.
-//   - "online" leaves its few jobs, which mostly compile, the machine's network.
-func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
+type pools struct {
+	// idle takes only the time that the others leave. It suits work that goes by no clock.
+	idle *pool
+	// shared gives each job namespaces of its own, with a disk, and no network but loopback.
+	shared *pool
+	// quiet does too, and leaves most of the machine unused. It suits tests that a short wait for a core would fail.
+	quiet *pool
+	// confined does too, on half of the cores. It suits tests that would take every core that they can get.
+	confined *pool
+	// online leaves its few jobs, which mostly compile, the machine's network.
+	online *pool
+}
+
+// newPools returns pools whose jobs have their disks at mountPoint.
+func newPools(load float64, mountPoint string) (*pools, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -65,14 +74,11 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 			all = append(all, strconv.Itoa(core))
 		}
 	}
-	if reserve < 0 || reserve >= len(all) || load <= 0 {
-		return nil, fmt.Errorf("-reserve must leave some of the %d cores, and -load must be over 0", len(all))
+	if load <= 0 {
+		return nil, errors.New("-load must be over 0")
 	}
-	shared, reserved, confined := all[reserve:], all[:reserve], all[len(all)*3/4:]
-	if reserve == 0 {
-		reserved, confined = all, all
-	}
-	mebibytes := float64(memory.TotalMemory() >> 20)
+	half := all[min(len(all)/2, max(len(all)-2, 0)):] // and at least two
+	cores, mebibytes := float64(len(all)), float64(memory.TotalMemory()>>20)
 
 	isolated := func(cores []string) []string {
 		unshare := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "unshare", "--net", "--pid", "--mount-proc", "--kill-child"}
@@ -81,12 +87,12 @@ func newPools(reserve int, load float64, mountPoint string) ([]*pool, error) {
 		}
 		return append(unshare, "sh", "-c", isolate, "isolate", mountPoint)
 	}
-	return []*pool{
-		{"idle", 2 * float64(len(all)), mebibytes / 3, append(nice(19), "chrt", "--idle", "0"), nil},
-		{"shared", load * float64(len(shared)), mebibytes * 3 / 4, isolated(shared), shared},
-		{"reserved", reservedLoad * float64(len(reserved)), mebibytes / 8, isolated(reserved), reserved},
-		{"confined", confinedLoad * float64(len(confined)), mebibytes / 4, append(nice(5), isolated(confined)...), nil},
-		{"online", 1, mebibytes / 8, append(nice(onlineNice), "taskset", "--cpu-list", strings.Join(shared, ",")), nil},
+	return &pools{
+		idle:     &pool{"idle", 2 * cores, mebibytes / 3, append(nice(19), "chrt", "--idle", "0"), nil},
+		shared:   &pool{"shared", load * cores, mebibytes * 3 / 4, isolated(all), all},
+		quiet:    &pool{"quiet", min(load, quietLoad) * cores, mebibytes * 3 / 4, isolated(all), all},
+		confined: &pool{"confined", confinedLoad * float64(len(half)), mebibytes / 3, isolated(half), nil},
+		online:   &pool{"online", 1, mebibytes / 8, nice(onlineNice), nil},
 	}, nil
 }
 

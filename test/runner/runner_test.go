@@ -55,9 +55,15 @@ func TestOnlyAVerdictOrAnExpectedSkipPasses(t *testing.T) {
 			"the symptom", "a busy machine", "without a verdict", "FAIL . TestBadlyDies",
 			"the symptom\n     log:    bin/ci/logs/tests/TestBadlyFails.log\n     repeat: .ci/run -run '^. TestBadlyFails$' tests\n",
 			"\n4 passed, 5 failed, 1 skipped\n"}},
-		"some tests":         {table: tests, args: []string{"-run", "Test[^B]"}, passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
-		"a pattern to skip":  {table: "tests shared each SAMPLE=given go test -skip Badly .\n", passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
-		"a stage":            {table: tests + "other idle whole true\n", args: []string{"other"}, passes: true, prints: []string{"\n1 passed, 0 failed, 0 skipped\n"}},
+		"some tests":        {table: tests, args: []string{"-run", "Test[^B]"}, passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
+		"a pattern to skip": {table: "tests shared each SAMPLE=given go test -skip Badly .\n", passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
+		"a stage":           {table: tests + "other idle whole true\n", args: []string{"other"}, passes: true, prints: []string{"\n1 passed, 0 failed, 0 skipped\n"}},
+		"pools that take turns": {passes: true, prints: []string{"\n5 passed, 0 failed, 0 skipped\n"}, table: `tests shared whole rm quiet
+calm quiet whole rm idle confined online && sleep 0.2 && touch quiet
+one idle whole sleep 0.2 && touch idle
+two confined whole sleep 0.2 && touch confined
+three online whole sleep 0.2 && touch online
+`},
 		"a failed command":   {table: "other idle whole echo oh; false\n", prints: []string{"oh\n", "\n0 passed, 1 failed, 0 skipped\n"}},
 		"a failed build":     {table: "tests shared build false\n" + tests, prints: []string{"stage tests: false"}},
 		"an empty stage":     {table: "tests shared each go test -run None .\n", prints: []string{"has no tests"}},

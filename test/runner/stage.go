@@ -33,7 +33,7 @@ type row struct {
 // everyStage marks the builds that all stages of a pool need.
 const everyStage = "*"
 
-var rowSyntax = regexp.MustCompile(`^(\S+) +(idle|shared|reserved|confined|online) +(build|each|whole) +(.+)\n$`)
+var rowSyntax = regexp.MustCompile(`^(\S+) +(idle|shared|quiet|confined|online) +(build|each|whole) +(.+)\n$`)
 
 // readRows returns the rows of some stages, or else of all.
 func readRows(table io.Reader, stages []string) (rows []row, err error) {
