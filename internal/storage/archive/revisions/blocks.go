@@ -28,6 +28,12 @@ import (
 //
 // Histories that cannot write one ledger cannot agree. They keep far from what they
 // know of, and leave the rest to chance. See journal/406-blocks-of-revisions.md.
+// Even where two meet, a watcher is misled only if its revision is one that the other
+// cluster still keeps, or is less than a million ahead of it.
+//
+// Revisions should stay under 10^14, beyond which Lua's JSON library rounds them. They do through 20 years of
+// daily snapshots, weekly drills and four real restores at 30,000 writes a second. A recovery of a busy cluster uses
+// about 2.3e12, a move by snapshot and import 5e12, and such a move from a source that can only be read 1e13.
 
 const (
 	// smallBlock is what a restore gets, since most are drills. It also exceeds the writes that a
