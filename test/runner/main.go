@@ -31,7 +31,7 @@ const (
 
 var (
 	only = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
-	load = flag.Float64("load", 0.55, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
+	load = flag.Float64("load", 0.6, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
 )
 
 var began = time.Now()
