@@ -235,7 +235,7 @@ var mistakes = []mistake{
 	{name: "the head alone vouches for a read", story: "TestALeaderThatWasCutOffAMomentAgoAnswersNoRead", edits: []edit{
 		{"replication/protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
 	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
-		{"replication/protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
+		{"replication/protocol/witness.go", "return m.putOverdue()", "return false && m.putOverdue()"}}},
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
 		{"replication/protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
@@ -249,7 +249,7 @@ var mistakes = []mistake{
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
 	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 1435, edits: []edit{
-		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
+		{"replication/protocol/notice.go", "l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", "true"}}},
 	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
 		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
 	{name: "a head that moves is no sign of life", story: "TestAFollowerThatCannotHearItsOnlyOtherVoter", edits: []edit{

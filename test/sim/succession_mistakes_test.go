@@ -59,7 +59,7 @@ var successionMistakes = []mistake{
 	{name: "a bound leader drops a voter that has sealed for an heir", story: "TestAVoterThatSealsInVain", edits: []edit{
 		{"replication/protocol/succession.go", "l.bound() && l.sealMet != 0 &&", "false &&"}, noRehearsal}},
 	{name: "a bound leader sets out to change its voters as an outage begins", story: "TestAVoterThatDiesEarly", edits: []edit{
-		{"replication/protocol/outage.go", " || l.bound())", ")"}, noRehearsal}},
+		{"replication/protocol/outage.go", "len(l.spill.chunks) > 0 || l.bound()", "len(l.spill.chunks) > 0"}, noRehearsal}},
 	{name: "a voter waits to be called one before it times an heir", story: "TestAnHeirThatFallsSilent", edits: []edit{
 		{"replication/protocol/liveness.go", " || m.bound() && m.head.Voters.Contains(m.Self)", ""}}},
 	{name: "a guest is given a vote", story: "TestAGuestGetsNoVote", edits: []edit{

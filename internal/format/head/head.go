@@ -43,6 +43,16 @@ func (v Voters) Names(node string) bool {
 	return slices.ContainsFunc(v, func(m Member) bool { return m.Name == node })
 }
 
+// Count returns the number of voters of which that holds.
+func (v Voters) Count(that func(Member) bool) (count int) {
+	for _, m := range v {
+		if that(m) {
+			count++
+		}
+	}
+	return count
+}
+
 // IncarnationOf returns the one that votes for a node, or 0.
 func (v Voters) IncarnationOf(node string) entry.Incarnation {
 	if i := slices.IndexFunc(v, func(m Member) bool { return m.Name == node }); i >= 0 {

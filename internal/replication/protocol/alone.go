@@ -31,8 +31,7 @@ func (l *leader) votesAlone() bool {
 		return false
 	}
 	alone := l.listed && !slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.ack.Leaving || l.live(p) })
-	d := &l.disk
-	return alone && !l.draining && !d.failed && d.synced >= l.opening && l.waited(d.synced) < l.diskLagMax()
+	return alone && !l.draining && l.disk.synced >= l.opening && l.diskKeepsUp()
 }
 
 // quorumBacks reports whether a quorum of the head's voters is answering, and shows by that that it has no successor.

@@ -82,7 +82,7 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 
 // announcing reports whether clients wait for this leader to announce its win, or a head that has landed.
 func (l *leader) announcing() bool {
-	return !l.win.announced && !l.heir || l.put != nil && l.put.landing != nil && l.put.landing.telling
+	return !l.win.announced && !l.heir || l.put.isBeingAnnounced()
 }
 
 // A win is the head that began a leader's epoch. It first reads the others' records, since its own bid may have been over a head that was put back.

@@ -76,12 +76,7 @@ func (l *leader) becomeCaretaker() *caretaker {
 // quorumIs reports whether that holds of a quorum of every set.
 func (c *caretaker) quorumIs(that func(voucher) bool) bool {
 	return !slices.ContainsFunc(c.sets, func(voters head.Voters) bool {
-		count := 0
-		for _, v := range voters {
-			if that(c.vouchers[v]) {
-				count++
-			}
-		}
+		count := voters.Count(func(v head.Member) bool { return that(c.vouchers[v]) })
 		return count < c.quorum
 	})
 }

@@ -21,7 +21,7 @@ func (l *leader) keepContact() {
 // reads may begin with the records and wait for each other, so a slow bucket would pass for one that is gone.
 func (l *leader) glance() {
 	l.headSeenAt = max(l.headSeenAt, l.headSince)
-	doubted := !l.hearsVoters() || !l.vouchable() && (l.ailing() || l.put != nil && l.putOverdue())
+	doubted := !l.hearsVoters() || !l.vouchable() && (l.ailing() || l.putOverdue())
 	if !doubted || l.now < max(l.headSeenAt, l.glanceAt)+2*l.commonSilence {
 		return
 	}
@@ -47,16 +47,15 @@ func (m *Machine) CutOff() bool { return m.leader != nil && !m.leader.hearsVoter
 
 // quorumIs reports whether this leader and the voters of which that holds make a quorum.
 func (l *leader) quorumIs(that func(*peer) bool) bool {
-	count := 0
-	for _, v := range l.head.Voters {
-		if p := l.peerFor(v); v == l.Self || p != nil && that(p) {
-			count++
-		}
-	}
+	count := l.head.Voters.Count(func(v head.Member) bool {
+		p := l.peerFor(v)
+		return v == l.Self || p != nil && that(p)
+	})
 	return count >= l.head.Quorum
 }
 
 // adrift reports whether this leader has lost touch with both its voters and the bucket.
 func (l *leader) adrift() bool {
-	return l.now >= l.contactAt+2*l.commonSilence+l.BucketTimeout || l.ailing() && !l.vouchable() && l.now >= l.headSeenAt+2*l.commonSilence+l.BucketTimeout
+	patience := 2*l.commonSilence + l.BucketTimeout
+	return l.now >= l.contactAt+patience || l.ailing() && !l.vouchable() && l.now >= l.headSeenAt+patience
 }

@@ -73,11 +73,14 @@ func (m *Machine) awaitsPredecessor() bool {
 func (l *leader) disksBack() bool { return l.disksBackedWithin(l.diskLagMax()) }
 
 func (l *leader) disksBackedWithin(d time.Duration) bool {
-	holders, since := 0, l.now-d
-	for _, v := range l.head.Voters {
-		if p := l.peerFor(v); v == l.Self && max(l.disk.heldUntil, l.disk.touchedAt) > since || p != nil && l.live(p) && p.heldDiskAt > since {
-			holders++
+	since := l.now - d
+	holdsOwn := max(l.disk.heldUntil, l.disk.touchedAt) > since
+	holders := l.head.Voters.Count(func(v head.Member) bool {
+		if v == l.Self && holdsOwn {
+			return true
 		}
-	}
+		p := l.peerFor(v)
+		return p != nil && l.live(p) && p.heldDiskAt > since
+	})
 	return l.regime() != quorumMode || holders >= l.head.Quorum
 }

@@ -60,8 +60,11 @@ func (m *Machine) dismissEarly() {
 	d, l := &m.dismissal, m.leader
 	bidding := l == nil && m.put != nil && m.put.head.Epoch == d.winner
 	waiting := l != nil && l.epoch == d.winner && l.cleared != l.epoch && d.since == 0
-	if (bidding || waiting) && regimeOf(d.over.Voters) == quorumMode && m.now >= d.bidAt+m.quorumPatience() && !m.hadCaretaker() &&
-		m.closes(&d.over, d.with(m.Self, d.own)) == stillOpen {
+	if !bidding && !waiting || regimeOf(d.over.Voters) != quorumMode {
+		return
+	}
+	noCaretaker := m.now >= d.bidAt+m.quorumPatience() && !m.hadCaretaker()
+	if noCaretaker && m.closes(&d.over, d.with(m.Self, d.own)) == stillOpen {
 		m.askForDismissals(true)
 	}
 }

@@ -81,12 +81,16 @@ func (l *leader) ailing() bool {
 	if l.unclaimed() {
 		late = l.now > l.since+limit
 	}
-	if l.put != nil && l.put.landing != nil {
+	if l.put.hasLanded() {
 		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
 	}
+	if late {
+		return true
+	}
+	winStuck := !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() && !l.dismissing()
 	oldest := l.uploads.Oldest()
-	return late || !l.win.announced && l.now >= max(l.since, l.win.tail.busyAt)+2*limit && !l.getsOnWithTail() && !l.dismissing() ||
-		oldest.Failures > 1 && oldest.Waited > limit
+	uploadStuck := oldest.Failures > 1 && oldest.Waited > limit
+	return winStuck || uploadStuck
 }
 
 func (l *leader) flush() {
@@ -159,10 +163,12 @@ func (l *leader) updateHead(urgent bool) {
 		amended++
 	}
 	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
-	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= chunksForAHead || l.head.Tip.Index < l.awaited && l.awaited <= tip
+	awaited := l.head.Tip.Index < l.awaited && l.awaited <= tip
+	rested := urgent || awaited || l.now >= l.lastPut+l.FlushInterval || uploaded >= chunksForAHead
 	asked := l.rehearsedOver == l.head.Counter
 	hasNews := uploaded+amended > 0 || l.changesPeriods()
-	if !changed && !asked && !(hasNews && rested) && l.now < l.lastPut+l.head.Lease/3 {
+	renewalDue := l.now >= l.lastPut+l.head.Lease/3
+	if due := changed || asked || hasNews && rested || renewalDue; !due {
 		return
 	}
 	if l.mustCheck() {

@@ -41,7 +41,8 @@ func (m *Machine) Admit(v head.Version) {
 // takesGuests reports whether the head has missed a renewal, in a cluster that is meant to outlast that.
 func (m *Machine) takesGuests() bool {
 	h := &m.head
-	return m.Succession != SuccessionOff && m.halt == nil && regimeOf(h.Voters) == quorumMode && (m.guest || m.now >= m.headSince+h.Lease/3+m.lateAfter(0))
+	outlasts := m.Succession != SuccessionOff && regimeOf(h.Voters) == quorumMode
+	return outlasts && m.halt == nil && (m.guest || m.now >= m.headSince+h.Lease/3+m.lateAfter(0))
 }
 
 // Lends returns the head for a guest of that name, if this node may lend it a state. A leader has other work, and
@@ -49,7 +50,8 @@ func (m *Machine) takesGuests() bool {
 func (m *Machine) Lends(name string) (v head.Version, ok bool) {
 	p := m.find(name)
 	speaks := p != nil && !p.refused && p.aliveUntil != 0 && !m.silent(p)
-	return m.head, m.lastWhole() == m.log.last() && m.takesGuests() && m.leader == nil && m.Route().Leader != "" && !speaks
+	follows := m.leader == nil && m.Route().Leader != ""
+	return m.head, m.lastWhole() == m.log.last() && m.takesGuests() && follows && !speaks
 }
 
 // RecordsToLend returns up to a spilled chunk's worth of the committed records between two entries, if they are in memory.

@@ -85,7 +85,8 @@ func (m *Machine) headAwaited() bool {
 	if l := m.leader; l != nil {
 		return l.announcing() || l.heldUp()
 	}
-	return m.vacancy != nil && m.put != nil && (m.put.outbidAt != 0 || m.bidIsSlow()) || m.chasesHead()
+	bidding := m.vacancy != nil && m.put != nil
+	return bidding && (m.put.outbidAt != 0 || m.bidIsSlow()) || m.chasesHead()
 }
 
 // bidIsSlow reports whether a read may well show what became of the bid before its own answer does.
@@ -95,7 +96,7 @@ func (m *Machine) bidIsSlow() bool {
 
 // heldUp reports whether writes can be confirmed only by the bucket, and wait for a read that ends a lapse or a doubt, or settles a put.
 func (l *leader) heldUp() bool {
-	return !l.quorumActive() && (!l.leased() || l.headReads.answered < l.leaderDoubted() || l.put != nil && l.putOverdue())
+	return !l.quorumActive() && (!l.leased() || l.headReads.answered < l.leaderDoubted() || l.putOverdue())
 }
 
 // readPause returns the least time between one read and the next of its kind.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // Bytes between zones are billed. So a leader sends its entries to one node of each other zone, the
@@ -56,8 +58,9 @@ func (l *leader) serveZone(nodes []*peer, learners, voters bool) {
 		}
 		var via *peer
 		votes := l.inForce(p.member)
-		if p != inlet && (votes && voters || !votes && learners) && l.now >= p.directUntil &&
-			(p.via == inlet || l.receivesWithin(p, l.inletLag())) {
+		relayed := votes && voters || !votes && learners
+		eligible := relayed && p != inlet && l.now >= p.directUntil
+		if eligible && (p.via == inlet || l.receivesWithin(p, l.inletLag())) {
 			via = inlet
 		}
 		if p.via != nil && via == nil && (votes || !sound) {
@@ -78,7 +81,8 @@ func (l *leader) chooseInlet(nodes []*peer) (inlet *peer) {
 			l.bypass(p)
 		}
 		rank := l.inletRank(p)
-		if p.inlet = false; prompt && rank > best && l.now >= p.directUntil && !p.ack.Restoring && !p.ack.Leaving {
+		fit := prompt && l.now >= p.directUntil && !p.ack.Restoring && !p.ack.Leaving
+		if p.inlet = false; fit && rank > best {
 			inlet, best = p, rank
 		}
 	}
@@ -103,13 +107,13 @@ func (l *leader) inletRank(p *peer) (rank int) {
 
 // quorumOutside reports whether entries are being committed promptly without a zone's voters.
 func (l *leader) quorumOutside(zone string) bool {
-	prompt := 0
-	for _, v := range l.head.Voters {
+	prompt := l.head.Voters.Count(func(v head.Member) bool {
 		if v == l.Self && l.waited(l.disk.synced) < l.inletLag() {
-			prompt++
-		} else if p := l.peerFor(v); p != nil && p.ack.Zone != zone && p.able() && l.live(p) && l.waited(p.synced) < l.inletLag() {
-			prompt++
+			return true
 		}
-	}
+		p := l.peerFor(v)
+		outside := p != nil && p.ack.Zone != zone
+		return outside && p.able() && l.live(p) && l.waited(p.synced) < l.inletLag()
+	})
 	return l.change == nil && prompt >= l.head.Quorum
 }

@@ -43,7 +43,11 @@ func (m *Machine) holderGone() bool {
 		return true
 	}
 	p := m.find(holder.Name)
-	return p != nil && (p.refused || p.resigned == m.epoch || p.heard > m.epochSince && p.process != holder)
+	if p == nil {
+		return false
+	}
+	restarted := p.heard > m.epochSince && p.process != holder
+	return p.refused || p.resigned == m.epoch || restarted
 }
 
 func (m *Machine) seekLeader() {
@@ -128,7 +132,9 @@ func (m *Machine) chaseHead() {
 func (m *Machine) eligible() bool { return !m.restore.needed && m.eligibleOnceRestored() }
 
 func (m *Machine) eligibleOnceRestored() bool {
-	return !m.Light && !m.disowned() && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed() || m.mustFlush())
+	able := !m.Light && !m.disowned() && !m.tooSmall(m.Self)
+	stays := !m.departure.requested || m.needed() || m.mustFlush()
+	return able && stays && m.now >= m.outUntil
 }
 
 // mustFlush reports whether only a leader can give the bucket this node's last entries. Without voters no log is saved.
@@ -210,13 +216,8 @@ func (m *Machine) agreed(v *leaderless) bool {
 }
 
 // votersLost counts the voters' nodes that have lost the leader, as this one has.
-func (m *Machine) votersLost() (count int) {
-	for _, voter := range m.head.Voters {
-		if voter.Name == m.Self.Name || m.hasStatus(m.find(voter.Name), true) {
-			count++
-		}
-	}
-	return count
+func (m *Machine) votersLost() int {
+	return m.head.Voters.Count(func(v head.Member) bool { return v.Name == m.Self.Name || m.hasStatus(m.find(v.Name), true) })
 }
 
 // timeToDropVoter returns how long a leader may take to leave a silent voter out of the head, or

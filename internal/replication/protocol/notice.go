@@ -41,9 +41,9 @@ func (m *Machine) giveNotice() {
 // judgeNames takes in how a put of the head or the record has failed. A store that takes one write a second to a name, as GCS and R2
 // do, throttles the copies that lose, where any other fails their condition. A notice would there hold up the record of the win
 // for longer than the trip that it saves. A wrong guess costs that trip once, since the next win corrects it.
-func (m *Machine) judgeNames(err error, ofWin bool) {
+func (r *ownRecord) judgeNames(err error, ofWin bool) {
 	if throttled := errors.Is(err, bucket.ErrThrottled); throttled || ofWin && errors.Is(err, bucket.ErrConditionFailed) {
-		m.namesRest = throttled
+		r.namesRest = throttled
 	}
 }
 
@@ -60,9 +60,9 @@ func (m *Machine) withdrawNotice() {
 	}
 }
 
-func (m *Machine) noticeUnsent() bool {
-	n := len(m.sending)
-	return m.record.Bids != 0 && (n == 0 || m.sending[n-1].record.Serial < m.noticeSerial)
+func (r *ownRecord) noticeUnsent() bool {
+	n := len(r.sending)
+	return r.record.Bids != 0 && (n == 0 || r.sending[n-1].record.Serial < r.noticeSerial)
 }
 
 // noticeHinders reports whether this node's last record gives notice of a bid from an earlier head than the winner's, which must then wait.
@@ -77,8 +77,11 @@ func (m *Machine) noticeOnItsWay() bool { return m.now < m.noticeDue }
 // announcedByNotice reports whether the win's first read of the records will do.
 func (l *leader) announcedByNotice() bool {
 	w := &l.win
-	return w.afterNotice && l.noticed == l.epoch && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow &&
-		l.othersSaw.Check(&l.head.Head) == nil && (!hasSpareVoter(&l.head.Head) || l.hasQuorum())
+	readAfterNotice := w.afterNotice && l.noticed == l.epoch
+	toldInTime := l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow
+	unopposed := l.othersSaw.Check(&l.head.Head) == nil
+	followed := !hasSpareVoter(&l.head.Head) || l.hasQuorum()
+	return readAfterNotice && toldInTime && unopposed && followed
 }
 
 // hasQuorum reports whether a quorum has taken in this leader's win. It will follow no other winner of the epoch.
@@ -88,7 +91,8 @@ func (l *leader) hasQuorum() bool {
 
 // outvoted reports whether n's bid was over the same head as this winner's, and needs the quorum that this one has.
 func (l *leader) outvoted(n *head.Node) bool {
-	return !l.win.announced && n.Bids == l.epoch && n.Seen == l.bidOver && hasSpareVoter(&l.head.Head) && l.hasQuorum()
+	sameBid := n.Bids == l.epoch && n.Seen == l.bidOver
+	return !l.win.announced && sameBid && hasSpareVoter(&l.head.Head) && l.hasQuorum()
 }
 
 // anyNotice reports whether another process may be about to serve without reading the records again. A notice
@@ -100,4 +104,4 @@ func (m *Machine) anyNotice(records []head.Node) bool {
 }
 
 // noticesEnd returns when any winner that has missed this node's record must have told of its win.
-func (m *Machine) noticesEnd() MonoTime { return m.toldAt + noticeWindow + noticeWindow/8 }
+func (r *ownRecord) noticesEnd() MonoTime { return r.toldAt + noticeWindow + noticeWindow/8 }

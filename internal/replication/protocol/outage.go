@@ -84,7 +84,8 @@ func (l *leader) noteQuorum() {
 // not even be abandoned if the outage's first put of the head named it, so failing uploads count too.
 // It would also shut the line of succession, just when that is needed.
 func (l *leader) keepsVoters() bool {
-	out := !l.leased() || (len(l.spill.chunks) > 0 || l.bound()) && l.bucketLate() || l.uploads.Oldest().Failures > 1
+	goesOnWithoutBucket := len(l.spill.chunks) > 0 || l.bound()
+	out := !l.leased() || goesOnWithoutBucket && l.bucketLate() || l.uploads.Oldest().Failures > 1
 	return out && !l.draining && l.outageLeaseLeft() > 0 && l.quorumActiveIn(l.head.Voters)
 }
 

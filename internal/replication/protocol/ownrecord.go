@@ -54,8 +54,10 @@ const refreshMax = time.Minute
 // deleted. So it is written again, at intervals that grow to refreshMax.
 func (m *Machine) keepRecord() {
 	m.withdrawNotice()
-	refresh := (m.now >= m.refreshAt || m.leader != nil && m.leader.triesRecord()) && (m.leader == nil || m.mayPutHead())
-	if m.now >= m.recordAt && !m.bidding() && !m.winnerLists() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
+	due := m.now >= m.refreshAt || m.leader != nil && m.leader.triesRecord()
+	refresh := due && (m.leader == nil || m.mayPutHead())
+	free := m.now >= m.recordAt && !m.bidding() && !m.winnerLists()
+	if free && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
 		m.putRecord()
 	}
 	m.lookForRecord()
@@ -75,8 +77,8 @@ func (m *Machine) putRecord() {
 	if record.Seen = m.head.Mark(); m.told.Counter > record.Seen.Counter {
 		record.Seen = m.told
 	}
-	if p := m.put; p != nil && p.landing != nil && p.landing.telling {
-		record.Seen = p.landing.Mark()
+	if m.put.isBeingAnnounced() {
+		record.Seen = m.put.landing.Mark()
 	}
 	if m.rival.Check(&m.head.Head) != nil {
 		record.Seen = m.rival
@@ -114,7 +116,10 @@ func (m *Machine) putRecord() {
 // lookForRecord reads the record while clients wait for a slow put of it, which may land long before it is answered.
 // A leader without voters does not, since every write would pay for those reads.
 func (m *Machine) lookForRecord() {
-	rare := m.leader == nil && m.put != nil || m.leader != nil && (!m.leader.win.announced || m.regime() != bucketMode)
+	rare := m.put != nil // a bid
+	if l := m.leader; l != nil {
+		rare = !l.win.announced || m.regime() != bucketMode
+	}
 	if !rare || !m.recordAwaited() {
 		return
 	}
@@ -131,7 +136,7 @@ func (m *Machine) lookForRecord() {
 	}
 }
 
-func (m *Machine) isLast(put *recordPut) bool { return put == m.sending[len(m.sending)-1] }
+func (r *ownRecord) isLast(put *recordPut) bool { return put == r.sending[len(r.sending)-1] }
 
 func (m *Machine) recordFailed(put *recordPut, err error) {
 	put.over = true
@@ -202,7 +207,9 @@ func (m *Machine) bidding() bool {
 // the records, and would need one more trip to read any that changed just now.
 func (m *Machine) winnerLists() bool {
 	serves := m.source != nil && m.source.committed != 0
-	return !serves && m.recorded != 0 && m.halt == nil && m.leader == nil && m.vacancy == nil && m.now < m.epochSince+m.CandidateDelay && !m.noticeHinders()
+	justWon := !serves && m.now < m.epochSince+m.CandidateDelay
+	follows := m.halt == nil && m.leader == nil && m.vacancy == nil
+	return justWon && follows && m.recorded != 0 && !m.noticeHinders()
 }
 
 // recordNow has the record put again, without waiting for a put of it that may hang.

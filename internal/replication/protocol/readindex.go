@@ -86,11 +86,12 @@ func (l *leader) exposed() entry.Index {
 // leadershipConfirmed is false while a read would lack what is exposed. Only the head can show that a put in doubt has exposed nothing.
 func (l *leader) leadershipConfirmed(w *pendingRead) bool {
 	landed := l.head.Tip
-	if l.put != nil && l.put.landing != nil {
+	if l.put.hasLanded() {
 		landed = l.put.head.Tip
 	}
 	shown := max(l.committed, l.opening) // no read is answered before the opening entry commits
-	return !l.bound() && l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index) || shown >= w.exposed && l.hasReadLease() && l.votersVouch(w)
+	byHead := !l.bound() && l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index)
+	return byHead || shown >= w.exposed && l.hasReadLease() && l.votersVouch(w)
 }
 
 func (l *leader) votersVouch(w *pendingRead) bool {
@@ -103,8 +104,9 @@ func (l *leader) changeInDoubt() bool { return l.change != nil && l.change.inDou
 
 // vouchable reports whether the voters or the head seem to be there to vouch for reads.
 func (l *leader) vouchable() bool {
-	return l.hasReadLease() && l.quorumBacks() && l.disksBack() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
-		!l.bound() && l.now < l.headReads.answered+l.BucketTimeout
+	byVoters := l.hasReadLease() && l.quorumBacks() && l.disksBack() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters))
+	byHead := !l.bound() && l.now < l.headReads.answered+l.BucketTimeout
+	return byVoters || byHead
 }
 
 func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
@@ -140,8 +142,12 @@ func (l *leader) answerReads() {
 		})
 	}
 	// Where the voters do not answer, the head can.
-	if n := len(l.waiters); n > 0 && !l.bound() && (!l.quorumActive() || l.now >= l.waiters[0].at+l.ProgressTimeout/2) &&
-		!(l.leadershipConfirmed(&l.waiters[0]) && l.leadershipConfirmed(&l.waiters[n-1])) {
+	if len(l.waiters) == 0 || l.bound() {
+		return
+	}
+	oldest, newest := &l.waiters[0], &l.waiters[len(l.waiters)-1]
+	votersLate := !l.quorumActive() || l.now >= oldest.at+l.ProgressTimeout/2
+	if votersLate && !(l.leadershipConfirmed(oldest) && l.leadershipConfirmed(newest)) {
 		l.readHead(l.Heartbeat)
 	}
 }

@@ -5,7 +5,9 @@ import "time"
 // Rest returns how long the driver may put off the next step, if no input comes, without slowing anything. That is
 // nothing while work is under way, since many of its waits are short. Only the speed depends on it.
 func (m *Machine) Rest() time.Duration {
-	if n := m.log.items.Len(); n > 0 && m.now < m.log.items.At(n-1).at+2*m.Heartbeat || m.shown < m.log.last().Index || m.halt != nil {
+	n := m.log.items.Len()
+	justAppended := n > 0 && m.now < m.log.items.At(n-1).at+2*m.Heartbeat
+	if justAppended || m.shown < m.log.last().Index || m.halt != nil {
 		return 0
 	}
 	switch l := m.leader; {

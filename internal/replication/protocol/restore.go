@@ -28,7 +28,9 @@ func (m *Machine) maybeRestore() {
 	}
 	// What the last restore brought may never have been shown. Showing it frees the
 	// state before it, or this restore would make a third copy of the data.
-	if s := m.source; s != nil && m.head.Epoch == m.epoch && 0 < m.shown && m.shown < r.reached && r.reached <= s.committed {
+	unshown := 0 < m.shown && m.shown < r.reached
+	committed := m.source != nil && m.head.Epoch == m.epoch && r.reached <= m.source.committed
+	if unshown && committed {
 		m.shown = r.reached
 		m.app.Publish(r.reached)
 	}

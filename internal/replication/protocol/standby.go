@@ -10,7 +10,8 @@ import "slices"
 // standsBy reports whether a leader of an earlier release goes on without this node.
 func (m *Machine) standsBy() bool {
 	h := &m.head
-	return h.Earlier && !h.Released && m.now < m.headSince+h.Lease && h.Holder.Name != m.Self.Name && !h.Voters.Names(m.Self.Name)
+	earlierLeads := h.Earlier && !h.Released && m.now < m.headSince+h.Lease
+	return earlierLeads && h.Holder.Name != m.Self.Name && !h.Voters.Names(m.Self.Name)
 }
 
 // earlierLeaderIsAlone reports whether no other node of its release is left, which would take over if it gave way.

@@ -185,8 +185,8 @@ func (l *leader) zoneIsNeeded() bool {
 }
 
 func (l *leader) bucketAils() bool {
-	p := l.put
-	return l.unclaimed() || p != nil && p.landing == nil && l.now >= p.firstSent+l.lateAfter(0) || l.bucketLate()
+	headLate := l.put.isPending() && l.now >= l.put.firstSent+l.lateAfter(0)
+	return l.unclaimed() || headLate || l.bucketLate()
 }
 
 // lineFor returns this leader's word for p. The clock of p has passed the reading in its last Ack.

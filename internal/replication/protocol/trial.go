@@ -35,8 +35,11 @@ func (m *Machine) noteLateness() {
 // maySeal reports whether seals would stop no leader or heir that could still serve, or else a
 // put that was sent since the leader became late has just landed.
 func (m *Machine) maySeal() bool {
-	return m.regime() == bucketMode || (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe() ||
-		m.passedTrial() || m.trierPassed()
+	if m.regime() == bucketMode {
+		return true
+	}
+	nobodyServes := (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe()
+	return nobodyServes || m.passedTrial() || m.trierPassed()
 }
 
 func (m *Machine) passedTrial() bool {
@@ -70,7 +73,9 @@ func (m *Machine) leavesTrialToAnother() bool {
 
 // wantsTrial reports whether a takeover waits for a trial, or soon may.
 func (m *Machine) wantsTrial() bool {
-	if m.lateSince == 0 || m.leader != nil || m.halt != nil || m.put != nil || !m.eligible() || m.maySeal() || m.leavesTrialToAnother() {
+	occupied := m.leader != nil || m.halt != nil || m.put != nil
+	candidate := m.lateSince != 0 && !occupied && m.eligible()
+	if !candidate || m.maySeal() || m.leavesTrialToAnother() {
 		return false
 	}
 	if v := m.vacancy; v != nil && v.agreedAt != 0 {
@@ -89,7 +94,8 @@ const refusalsMin = 5
 
 // headRefused reports whether the bucket keeps turning the head away while this leader goes on taking writes.
 func (l *leader) headRefused() bool {
-	return l.put != nil && l.put.landing == nil && l.put.failures >= refusalsMin && l.accepting() && l.regime() == quorumMode && l.quorumActive()
+	refused := l.put.isPending() && l.put.failures >= refusalsMin
+	return refused && l.accepting() && l.regime() == quorumMode && l.quorumActive()
 }
 
 // triesRecord reports whether such a leader is due to make the same trial as its followers do.

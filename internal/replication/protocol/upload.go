@@ -74,7 +74,8 @@ func (l *leader) cutChunks(urgent bool) {
 	for cut := l.cut(); cut != l.log.last(); cut = l.cut() {
 		end := l.chunkEnd(cut.Index, l.log.lastIndex(), l.uploads.ChunkSizeMax())
 		full := end < l.log.lastIndex() || l.log.bytesAfter(cut.Index) >= l.ChunkBytes
-		due := full || l.waited(cut.Index) >= l.FlushInterval || urgent && l.now >= l.cutAt+l.Heartbeat || cut.Index < l.awaited
+		awaited := urgent && l.now >= l.cutAt+l.Heartbeat || cut.Index < l.awaited
+		due := full || awaited || l.waited(cut.Index) >= l.FlushInterval
 		size := l.log.size(end) - l.log.size(cut.Index)
 		if !due || !l.hasRoom(size) {
 			return

@@ -40,7 +40,7 @@ func (m *Machine) noteLanding(v head.Version) {
 
 // witness takes in the head that this process has put, once that has a witness.
 func (m *Machine) witness() {
-	if m.put == nil || m.put.landing == nil {
+	if !m.put.hasLanded() {
 		return
 	}
 	n, l := m.put.landing, m.leader
@@ -88,7 +88,7 @@ func (m *Machine) backed() bool {
 // doubtsPut reports whether the put in doubt may by now be over a head that was put back. It is
 // then sent only just after a read of the records, so that it seldom begins a second branch.
 func (m *Machine) doubtsPut() bool {
-	return m.put != nil && m.putOverdue() && !m.backed() || m.leader != nil && m.leader.unheard()
+	return m.putOverdue() && !m.backed() || m.leader != nil && m.leader.unheard()
 }
 
 // unheard reports whether, since this leader's last head, its voters have been silent for long enough to replace it.
