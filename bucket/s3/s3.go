@@ -189,7 +189,8 @@ func (s *store) translate(err error) error {
 		r.Message = "the request was not signed, since no credentials were found; AWS's files must not begin with a byte order mark. " + r.Message
 	}
 	used, right := s.client.Options().Region, r.Header.Get("X-Amz-Bucket-Region")
-	if right != "" && right != used && (r.Status/100 == 3 || r.Code == "AuthorizationHeaderMalformed" || r.Code == "IllegalLocationConstraintException") {
+	misdirected := r.Status/100 == 3 || r.Code == "AuthorizationHeaderMalformed" || r.Code == "IllegalLocationConstraintException"
+	if misdirected && right != "" && right != used {
 		r.Meaning = fmt.Errorf("%w in region %s: it is in %.40s, so add region=%.40s to the URL's parameters", bucket.ErrNoBucket, used, right, right)
 	}
 	return r

@@ -50,8 +50,11 @@ func checkEtcdVariables(cmd *cobra.Command) error {
 		}
 		flagName, guards := etcdSafeguards[name]
 		on, notBoolean := strconv.ParseBool(value)
-		switch f := cmd.Flags().Lookup(flagName); {
-		case !guards || notBoolean == nil && !on || f != nil && (f.Changed && f.Value.String() != "" || f.DefValue == value):
+		f := cmd.Flags().Lookup(flagName)
+		turnedOff := notBoolean == nil && !on
+		alreadySet := f != nil && (f.Changed && f.Value.String() != "" || f.DefValue == value)
+		switch {
+		case !guards || turnedOff || alreadySet:
 			fmt.Fprintf(stderr, "cairn: %s is etcd's, and is ignored\n", variable)
 		case f == nil:
 			refusals = append(refusals, fmt.Errorf("%s is etcd's, and `%s` has no such setting: unset it", variable, cmd.CommandPath()))

@@ -67,6 +67,13 @@ type picker struct {
 	failure       error // for every call, once no node has been usable for a while
 }
 
+// equal reports whether other would pick as k does.
+func (k *picker) equal(other *picker) bool {
+	sameConnections := maps.Equal(k.subs, other.subs) && maps.EqualFunc(k.labels, other.labels, sameLabel)
+	sameNodes := slices.Equal(k.ready, other.ready) && slices.Equal(k.usable, other.usable) && slices.Equal(k.homes, other.homes)
+	return sameConnections && sameNodes && k.leader == other.leader && errors.Is(k.failure, other.failure)
+}
+
 // publish gives gRPC a new picker if the last one is out of date. It returns when
 // it must be called again.
 func (p *pool) publish(now time.Time) (next time.Time) {
@@ -108,8 +115,7 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 	default:
 		state, k.failure = connectivity.TransientFailure, cmp.Or(p.refusal(), p.unreachable())
 	}
-	if old := p.picker.Load(); old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) || !maps.EqualFunc(old.labels, k.labels, sameLabel) ||
-		!slices.Equal(old.usable, k.usable) || !slices.Equal(old.homes, k.homes) || old.leader != k.leader || !errors.Is(old.failure, k.failure) {
+	if old := p.picker.Load(); old == nil || !old.equal(k) {
 		p.picker.Store(k)
 		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
 	}

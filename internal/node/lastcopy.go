@@ -51,10 +51,7 @@ func (m *member) leave(ctx context.Context) error {
 	// It leaves in any case: that flushes its log, and lets the others go on.
 	leaving, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
-	err := m.leaveVoters(leaving)
-	if err == nil {
-		m.leaveIdentity(leaving)
-	}
+	err := m.leaveCluster(leaving)
 	if err == nil && doubt != nil && !errors.Is(doubt, archive.ErrPartlyRead) {
 		// The bucket may have come back, or have been repaired.
 		if again := m.findOtherCopy(leaving); again == nil || !lost && errors.Is(again, archive.ErrPartlyRead) {
@@ -225,4 +222,13 @@ func (p *deps) scratch() *etcdsnap.Scratch {
 		s.Dir, s.SpareBytes = os.TempDir(), func() (int64, error) { return wal.OS.FreeBytes(os.TempDir()) }
 	}
 	return s
+}
+
+// leaveCluster takes this node out of the voters, and then out of the bucket's identity.
+func (m *member) leaveCluster(ctx context.Context) error {
+	err := m.leaveVoters(ctx)
+	if err == nil {
+		m.leaveIdentity(ctx)
+	}
+	return err
 }

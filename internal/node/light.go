@@ -64,9 +64,5 @@ func (m *member) awaitTurningFull(ctx context.Context) {
 func (m *member) leaveLightly(ctx context.Context) error {
 	leaving, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
-	err := m.leaveVoters(leaving)
-	if err == nil {
-		m.leaveIdentity(leaving)
-	}
-	return err
+	return m.leaveCluster(leaving)
 }

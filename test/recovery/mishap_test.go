@@ -642,7 +642,8 @@ func TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled(t *testing.T) {
 	s.must(err)
 	s.must(n.Stop(s.ctx))
 	left := head.Node{Member: head.Member{Name: "_recovery", Incarnation: 1}, PeerAddress: "127.0.0.1:1", Serial: 1, Seen: head.Mark{Cluster: h.Cluster}}
-	s.must(archive.New(s.objects, archive.Options{}).PublishNode(s.ctx, left))
+	a := archive.New(s.objects, archive.Options{})
+	s.must(a.Retry(s.ctx, func() error { return a.PutNode(s.ctx, left) }))
 	s.must(n.Start())
 	s.writeSome("late")
 	s.replaceHead(nil)

@@ -89,7 +89,8 @@ func split(text string, forClients bool) (scheme, address string, _ error) {
 	_, port, _ := net.SplitHostPort(address)
 	_, badPort := strconv.ParseUint(port, 10, 16)
 	hostAlone := forClients && address != "" && !strings.Contains(address, ":")
-	if isURL && scheme != "http" && scheme != "https" || strings.ContainsAny(address, "/@=?#") || badPort != nil && !hostAlone {
+	badScheme := isURL && scheme != "http" && scheme != "https"
+	if badScheme || strings.ContainsAny(address, "/@=?#") || badPort != nil && !hostAlone {
 		return "", "", errors.New("write HOST:PORT, http://HOST:PORT or https://HOST:PORT, with an IPv6 host in brackets")
 	}
 	return scheme, address, nil

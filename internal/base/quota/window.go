@@ -207,7 +207,8 @@ func (w *window) beginPeriod(period int64, now time.Time) {
 	// One that is not held back takes part too if its writes are slow, or they would spoil the others' probes.
 	inDoubt := w.queuedLooks >= queuedLooksMin*int(every) || w.lastMean > w.target()
 	hadEase := now.Sub(w.habit.seenAt) < periodSlices*sliceTime
-	if inDoubt && !hadEase && !w.meetsNoQueue() && period%every == 0 && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
+	wantsProbe := inDoubt && !hadEase && !w.meetsNoQueue() && period%every == 0
+	if wantsProbe && w.underWay >= probeCost && !w.isOpening() && w.probeBegan.IsZero() {
 		w.probeBegan, w.probeMoved, w.probed, w.spared = now, now, sample{}, 0
 	}
 	w.period, w.proved, w.queued = period, w.proved && w.queued, false

@@ -205,7 +205,8 @@ func Decode(b []byte) (Head, error) {
 	if err := unwrap(b, &h); err != nil {
 		return Head{}, fmt.Errorf("head: %w", err)
 	}
-	if h.Counter == 0 || h.Quorum < 1 || h.Lease <= 0 || len(h.Voters) > 0 && len(h.Voters) < h.Quorum {
+	tooFewVoters := len(h.Voters) > 0 && len(h.Voters) < h.Quorum
+	if h.Counter == 0 || h.Quorum < 1 || h.Lease <= 0 || tooFewVoters {
 		return Head{}, fmt.Errorf("head: %w: impossible counter, lease or quorum", codec.ErrCorrupt)
 	}
 	return h, nil

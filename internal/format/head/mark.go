@@ -85,9 +85,10 @@ func (k Mark) Check(h *Head) error {
 // outlived reports whether the recovery that made h was undone, and the cluster went on from the head before it.
 // The lapses show that of a leader that slept through it all, and the tip of a new leader, once it has flushed.
 func (k Mark) outlived(h *Head) bool {
-	return k.Epoch >= h.SurveyedEpoch && k.Lapses > h.Lapses ||
-		h.SurveyedEpoch != 0 && k.Tip.Epoch > h.SurveyedEpoch && k.Holder != Member{} ||
-		h.Surveyed != 0 && k.Written > h.Surveyed
+	leaderWokeUp := k.Epoch >= h.SurveyedEpoch && k.Lapses > h.Lapses
+	newLeaderFlushed := h.SurveyedEpoch != 0 && k.Tip.Epoch > h.SurveyedEpoch && k.Holder != Member{}
+	writtenLater := h.Surveyed != 0 && k.Written > h.Surveyed
+	return leaderWokeUp || newLeaderFlushed || writtenLater
 }
 
 // Forked reports, of a head that was rolled back, whether some node has already

@@ -117,7 +117,8 @@ func foldTxn(encoded []byte) (_ Command, ok bool) {
 		}
 	}
 	key := f.key.in(encoded)
-	ok = !d.failed && len(key) > 0 && (!f.compares || bytes.Equal(compared, key)) && (!f.reads || bytes.Equal(read, key))
+	oneKey := (!f.compares || bytes.Equal(compared, key)) && (!f.reads || bytes.Equal(read, key))
+	ok = !d.failed && len(key) > 0 && oneKey
 	return Command{Kind: KindTxn, encoded: encoded, fold: f}, ok
 }
 

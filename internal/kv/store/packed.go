@@ -101,7 +101,11 @@ func (c *Command) packedValuesAreSound() bool {
 	return eachPut(c.Txn, func(r *pb.PutRequest) bool {
 		id, stored := readPutValue(r.Value)
 		left -= int(id.Size)
-		return len(r.Value) == 0 || r.Value[0] == 0 || left >= 0 && id.Size >= entry.PackedBytesMin && len(stored) < int(id.Size) && id.Matches(stored)
+		if plain := len(r.Value) == 0 || r.Value[0] == 0; plain {
+			return true
+		}
+		worthPacking := id.Size >= entry.PackedBytesMin && len(stored) < int(id.Size)
+		return left >= 0 && worthPacking && id.Matches(stored)
 	})
 }
 

@@ -116,7 +116,9 @@ func readBatches(r io.Reader, l *ledger, yield func(*Batch)) error {
 
 // read adds what follows a word. What nobody keeps is read into scratch, if it fits.
 func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte, lean *leanReader) error {
-	if kind == kindLean && (lean.ledger == nil || length > 2*leanBytesMax) || kind == kindFrame && length > FrameBytesMax || length > QueueBytesMax {
+	badLean := kind == kindLean && (lean.ledger == nil || length > 2*leanBytesMax)
+	badFrame := kind == kindFrame && length > FrameBytesMax
+	if badLean || badFrame || length > QueueBytesMax {
 		return fmt.Errorf("%w: %d bytes of kind %d", codec.ErrCorrupt, length, kind>>30)
 	}
 	bytes := scratch[:min(length, len(scratch))]

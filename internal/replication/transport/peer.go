@@ -196,10 +196,6 @@ func (t *Transport) send(to string, b *Batch, inline bool) {
 	}
 }
 
-// Connected reports whether there is a stream to a peer. Up and Down cannot tell that,
-// since Down also speaks of the stream from it.
-func (t *Transport) Connected(to string) bool { return t.senderTo(to) != nil }
-
 // senderTo returns nil if there is no stream to that peer.
 func (t *Transport) senderTo(name string) *sender {
 	t.mu.Lock()

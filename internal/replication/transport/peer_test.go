@@ -478,7 +478,7 @@ func TestAPeerStaysConnectedWhenOnlyTheStreamFromItBreaks(t *testing.T) {
 	a.inbound["b"].stop(nil)
 	a.Transport.mu.Unlock()
 	a.await("down", "b", false)
-	if !a.Connected("b") || a.Connected("c") {
-		t.Errorf("connected to b: %v; to a stranger: %v", a.Connected("b"), a.Connected("c"))
+	if toPeer, toStranger := a.senderTo("b") != nil, a.senderTo("c") != nil; !toPeer || toStranger {
+		t.Errorf("connected to b: %v; to a stranger: %v", toPeer, toStranger)
 	}
 }

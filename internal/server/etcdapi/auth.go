@@ -66,8 +66,8 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: token}, nil
 }
 
-// hash returns what to store of a password that is given plain or hashed.
-func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte, err error) {
+// hashPassword returns what to store of a password that is given plain or hashed.
+func hashPassword(ctx context.Context, password, hashed string) (hash []byte, err error) {
 	if password == "" && hashed != "" {
 		if hash, err = base64.StdEncoding.DecodeString(hashed); err != nil {
 			return nil, auth.NoPassword.Err() // as etcd has it
@@ -110,7 +110,7 @@ func (s authService) AuthDisable(ctx context.Context, _ *pb.AuthDisableRequest) 
 func (s authService) UserAdd(ctx context.Context, r *pb.AuthUserAddRequest) (_ *pb.AuthUserAddResponse, err error) {
 	c := auth.Change{Op: auth.AddUser, User: r.Name, NoPassword: r.Options.GetNoPassword()}
 	if !c.NoPassword {
-		if c.Secret, err = s.hash(ctx, r.Password, r.HashedPassword); err != nil {
+		if c.Secret, err = hashPassword(ctx, r.Password, r.HashedPassword); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +121,7 @@ func (s authService) UserAdd(ctx context.Context, r *pb.AuthUserAddRequest) (_ *
 func (s authService) UserChangePassword(ctx context.Context, r *pb.AuthUserChangePasswordRequest) (_ *pb.AuthUserChangePasswordResponse, err error) {
 	c := auth.Change{Op: auth.ChangePassword, User: r.Name}
 	if r.Password != "" || r.HashedPassword != "" { // with neither, no password will do
-		if c.Secret, err = s.hash(ctx, r.Password, r.HashedPassword); err != nil {
+		if c.Secret, err = hashPassword(ctx, r.Password, r.HashedPassword); err != nil {
 			return nil, err
 		}
 	}

@@ -131,8 +131,10 @@ func (c Cluster) Differs(next Cluster) bool {
 	same := func(a, b Member) bool {
 		return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent && a.Learner == b.Learner
 	}
-	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Identity != next.Identity ||
-		c.Epoch != next.Epoch || c.Ready != next.Ready || c.Voterless != next.Voterless || !slices.EqualFunc(c.Members, next.Members, same)
+	otherHistory := c.ID != next.ID || c.Recovered != next.Recovered || c.Identity != next.Identity
+	otherLeader := c.Leader != next.Leader || c.Epoch != next.Epoch
+	otherMembers := c.Voterless != next.Voterless || !slices.EqualFunc(c.Members, next.Members, same)
+	return otherHistory || otherLeader || otherMembers || c.Ready != next.Ready
 }
 
 // MemberID returns the id, never 0, that clients know the named node by.

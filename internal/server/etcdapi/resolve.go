@@ -93,7 +93,8 @@ func (s *Server) fence(ctx context.Context, id store.RequestID, unnamed bool) (s
 // true of them all.
 func (s *Server) errorForAllCopies(ctx context.Context, method string, request any, err error) error {
 	id, repeat, malformed := requestid.Attached(ctx)
-	if !repeat || malformed != nil || !requestid.TakesID(method, request) && !requestid.Queues(method) || errors.Is(err, requestid.ErrPlaceLost) {
+	hasEarlierCopies := repeat && malformed == nil && (requestid.TakesID(method, request) || requestid.Queues(method))
+	if !hasEarlierCopies || errors.Is(err, requestid.ErrPlaceLost) {
 		return err
 	}
 	if _, applied := requestid.AppliedAt(err); applied || errors.Is(err, requestid.ErrOtherSender) { // which speaks only of this copy

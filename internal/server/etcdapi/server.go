@@ -136,8 +136,7 @@ type Server struct {
 	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }
 
-// New returns a Server that is not yet serving.
-func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
+func (o *Options) setDefaults() {
 	o.MaxTxnOps = cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, frontend.DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
@@ -160,6 +159,11 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	if o.ObserveWrite == nil {
 		o.ObserveWrite = func(time.Time, error) {}
 	}
+}
+
+// New returns a Server that is not yet serving.
+func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
+	o.setDefaults()
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.meter, s.slowLog, s.operator = cmp.Or(o.Meter, activity.NewMeter()), activity.NewSlowLog(), newOperatorService(s)
 	s.throttle = cmp.Or(o.Throttle, throttle.New())
@@ -176,6 +180,16 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.stalled.Store(new(make(chan struct{})))
 	s.renewer.inFlight = make(chan struct{}, batchesMax)
 	s.renewer.pressed = make(chan struct{}, 1)
+	s.registerServices()
+	s.Prompt(s.screen, s.begin, promptMethods...)
+	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
+		s.batcher.OnFinished(s.tripsFinished)
+	}
+	s.ServeViews(s.view)
+	return s
+}
+
+func (s *Server) registerServices() {
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
 	pb.RegisterKVServer(s, kvService{Server: s})
 	pb.RegisterWatchServer(s, watchService{Server: s})
@@ -189,12 +203,6 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.RegisterService(&resolveService, s)
 	s.RegisterService(&importService, s)
 	s.RegisterService(s.operator.describe(), nil)
-	s.Prompt(s.screen, s.begin, promptMethods...)
-	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
-		s.batcher.OnFinished(s.tripsFinished)
-	}
-	s.ServeViews(s.view)
-	return s
 }
 
 // Serve serves gRPC and HTTP on l, a TCP listener that it closes, until Stop.

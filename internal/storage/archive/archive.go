@@ -230,11 +230,6 @@ func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag s
 	return etag, nil
 }
 
-// PublishNode is PutNode with retries.
-func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
-	return a.Retry(ctx, func() error { return a.PutNode(ctx, n) })
-}
-
 // CurrentNodes is ReadNodes with retries.
 func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []head.Node, err error) {
 	err = a.Retry(ctx, func() error {

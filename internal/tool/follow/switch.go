@@ -150,8 +150,12 @@ func (m *mover) checkLeftBehind(ctx context.Context, at *etcdapi.ImportProgress)
 	}
 	// The cluster's own users may have changed since, and enabling authentication takes no revision.
 	users, err := member.AuthStatus(ctx)
-	if err == nil && (users.AuthRevision > at.AuthRevision || users.AuthRevision == at.AuthRevision && users.Enabled && !at.AuthEnabled) {
+	if err != nil {
+		return err
+	}
+	enabledSince := users.AuthRevision == at.AuthRevision && users.Enabled && !at.AuthEnabled
+	if users.AuthRevision > at.AuthRevision || enabledSince {
 		return finalf("etcd's users or roles have changed since they were copied. The cluster takes writes: make that change there too, and then stop etcd and move its clients")
 	}
-	return err
+	return nil
 }
