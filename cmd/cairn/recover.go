@@ -44,11 +44,6 @@ func recoverCommand() *cobra.Command {
 	// With an --outage-lease under six hours, this saves the difference. It is off because nodes that are only cut off would answer
 	// reads that lack the recovered cluster's writes. Give it if no client can reach them. See journal/bugs/bug-known-N16-a-quorum-that-was-given-up.md.
 	flags.BoolVar(&options.AcceptStaleReads, "accept-stale-reads", false, "wait only for the --outage-lease of the nodes that are given up; if they are running, they answer stale reads for up to six hours")
-	// The command once dialled the nodes. Scripts that still say how keep working.
-	for _, name := range []string{"reply-listen", "reply-advertise", "peer-cert-file", "peer-key-file", "peer-trusted-ca-file"} {
-		flags.String(name, "", "")
-		_ = flags.MarkDeprecated(name, "and does nothing: the command needs only the bucket") // fails only for an unknown flag
-	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, err := location.open(cmd)
 		if err != nil {
@@ -93,7 +88,7 @@ func commandGivingUp(cmd *cobra.Command, nodes []string) string {
 	words := []string{cmd.CommandPath()}
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		switch value := f.Value.String(); {
-		case f.Name == "give-up" || f.Deprecated != "" || value == f.DefValue:
+		case f.Name == "give-up" || value == f.DefValue:
 		case value == f.NoOptDefVal:
 			words = append(words, "--"+f.Name)
 		default:

@@ -250,7 +250,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning(t *testing.T) {
 	s.must(s.Emulator().ResetClient(s.ctx, s.survivor.Name))
 
 	// The refusal ends with the command to run.
-	said, err := s.cairn("", "recover", "--yes", "--reply-advertise", "127.0.0.1:1")
+	said, err := s.cairn("", "recover", "--yes")
 	_, advice, _ := strings.Cut(said, "\n  cairn ")
 	if err == nil || !strings.HasSuffix(advice, "--give-up "+strings.Join(names(s.Others(s.survivor)), ",")+"\n") {
 		t.Fatalf("recover ended with %v, and advised %q", err, advice)
