@@ -175,8 +175,9 @@ type claim struct {
 // alone does not show that: a rival may be waiting out an earlier head that was put back.
 func (l *leader) unrivalled() bool { return l.now < l.claimed.leaseEnd }
 
-// heard reports whether the head with that counter is announced. Without voters the put of the record is enough while
-// the lease of an earlier announced head runs: a rival must wait that lease out, and so will find the record.
+// heard is announce with a shortcut for a cluster without voters. There a rival must wait out the lease of the last head
+// that was announced, and reads the records only afterwards. So while that lease runs, it is enough that this leader's
+// record has landed: the rival is sure to find it, and the leader need not read the other records.
 func (l *leader) heard(a *announcement, counter uint64) bool {
 	return l.told.Counter >= counter && l.regime() == bucketMode && l.unrivalled() || l.announce(a, counter)
 }

@@ -7,6 +7,23 @@
 // step depends on which input came last, and a lost message or a failed request
 // needs no path of its own.
 //
+// # Words
+//
+// docs/concepts.md explains the head, epochs, voters and leases. The code also uses these:
+//
+//   - A record is a node's own small object in the bucket. It says where the node listens, and which head it has seen.
+//   - To seal an epoch is to promise to accept no more of its entries. An epoch is closed once nothing more can be confirmed in it.
+//   - A bid is the conditional put of the head that begins a new epoch. The process whose bid lands is the winner, and then the holder.
+//   - A put is in doubt while it may yet land, even if it has returned an error.
+//   - A head is put back when someone restores an older copy of it, which the protocol must survive.
+//   - A leader announces a head by writing it into its record, and then reading the other records for a later one.
+//   - A probe is a number that the leader sends and followers echo. A voter vouches for a read by echoing a probe that was sent after the read began.
+//   - A trial is a put that a candidate makes only to learn that the bucket works. A rehearsal is the same for a leader that is about to hand over.
+//   - A caretaker is a leader that has stepped down, and answers reads until the winner dismisses it.
+//   - The spill is the part of the backlog that has moved from memory to the local disk.
+//   - An heir is a voter that takes over without the bucket. A leader that may have one is bound: it does not rely on the bucket's word.
+//   - A guest is a process that has started during an outage, with a state that another node lent it.
+//
 // # Invariants
 //
 //  1. Only a conditional put of the head decides who leads and who votes (lease.go, voters.go).
