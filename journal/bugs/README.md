@@ -519,6 +519,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [untested-2](bug-untested-2-a-hung-disk-holds-up-the-exit.md) A node whose disk hangs leaves the cluster, but does not exit (open)
 - [untested-3](bug-untested-3-a-read-of-a-certificate-that-never-ends.md) A read of a certificate that never ends blocks all later reloads (open)
 - [untested-4](bug-untested-4-a-full-store-refuses-a-smaller-value.md) A store that is full by memory can refuse a smaller value (open)
+- [owndisk-1](bug-owndisk-1-too-little-room-to-free-history.md) A single node with under 96 MiB free never frees its last history (open)
 - [rejoin-1](bug-rejoin-1-a-halted-node-that-lagged-panicked.md) A halted node whose log lagged its head panicked
 - [tallow-1](bug-tallow-1-a-bucket-that-refuses-gets.md) A leader steps down while the bucket refuses gets, and nobody serves
 - [tallow-2](bug-tallow-2-refused-connections-in-an-outage.md) In an outage, refused connections depose a live leader
