@@ -110,6 +110,8 @@ type Node struct {
 	Lag *entry.Index `json:"lag"`
 	// LocalOnly says that its HTTP port is on loopback, though its peers' is not.
 	LocalOnly bool `json:"local_only"`
+	// Unasked says that it could not be asked, since its address is in a record that could not be read.
+	Unasked bool `json:"unasked"`
 	// Report is nil if the node did not answer.
 	Report *Report `json:"report"`
 }
@@ -198,6 +200,10 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	}
 	c.At = time.Now()
 	c.addReports()
+	for i, n := range c.Nodes {
+		hasRecord := slices.ContainsFunc(records, func(r head.Node) bool { return r.Name == n.Name })
+		c.Nodes[i].Unasked = n.Report == nil && !hasRecord
+	}
 	return c
 }
 

@@ -65,6 +65,21 @@ func TestASilentNodeDoesNotHoldUpTheTable(t *testing.T) {
 	}
 }
 
+// In an outage of the bucket, an operator who takes a follower for dead may restart it, and so lose the quorum.
+func TestANodeWhoseAddressIsUnknownIsNotShownAsSilent(t *testing.T) {
+	h := head.Head{Voters: []head.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	c := Survey(t.Context(), h, []head.Node{serving(t, "c", "not a report")}, &Report{Name: "a", Role: Leader})
+	var table strings.Builder
+	if err := c.WriteTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"a leader", "b not asked", "c no answer", "could not be read from the bucket"} {
+		if !strings.Contains(strings.Join(strings.Fields(table.String()), " "), want) {
+			t.Errorf("no %q in\n%s", want, &table)
+		}
+	}
+}
+
 func TestTheTableExplainsAPortOnLoopbackAndLeavesOutAPastRecovery(t *testing.T) {
 	c := Survey(t.Context(), head.Head{}, []head.Node{
 		{Member: head.Member{Name: "a"}, PeerAddress: "a.internal:2380", HTTPAddress: "127.0.0.1:0"},

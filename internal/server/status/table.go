@@ -47,12 +47,17 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 			fmt.Fprintf(t, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", n.Name, r.Role, r.Committed, lag, r.Watchers, n.ClientURL, r.Version, r.readiness())
 		case n.Stopped:
 			fmt.Fprintf(t, "%s\tstopped\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
+		case n.Unasked:
+			fmt.Fprintf(t, "%s\tnot asked\t-\t%s\t-\t-\t-\t-\n", n.Name, lag)
 		default:
 			fmt.Fprintf(t, "%s\tno answer\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
 		}
 	}
 	if slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.LocalOnly && n.Report == nil && !n.Stopped }) {
 		fmt.Fprintln(t, "\nSome nodes may be well, but can be asked only from their own machines: their --http-listen is on loopback.")
+	}
+	if slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Unasked }) {
+		fmt.Fprintln(t, "\nSome nodes may be well, but were not asked: their addresses could not be read from the bucket.")
 	}
 	return t.Flush()
 }

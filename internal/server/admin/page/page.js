@@ -84,8 +84,8 @@ function facts(c) {
 
 const roleTones = { leader: "good", voter: "plain", joining: "warn", "no answer": "bad" };
 
-function row({ name, zone, client_url, stopped, lag, report }) {
-  const role = report?.role ?? (stopped ? "stopped" : "no answer");
+function row({ name, zone, client_url, stopped, unasked, lag, report }) {
+  const role = report?.role ?? (stopped ? "stopped" : unasked ? "not asked" : "no answer");
   const wrong = report?.not_ready ?? report?.trouble?.join("; ");
   const number = n => element("td", "number", typeof n === "number" ? whole(n) : "–");
   return element("tr", "",
