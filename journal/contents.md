@@ -441,6 +441,7 @@ Each is true of the commits that it names.
 - [1140](1140-a-series-of-writes.md) A series of writes is the unit of the step
 - [1141](1141-the-cost-beside-the-step.md) A small write's cost beside the step
 - [1260](1260-rules-beside-their-code.md) The design pages explain, and the rules stand beside their code
+- [1265](1265-the-manual-followed-to-the-letter.md) The manual, followed to the letter
 - [1250](1250-the-words-of-the-code.md) The manual keeps 25 terms, and this page keeps the rest
 
 ## Bugs
