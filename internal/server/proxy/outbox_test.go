@@ -243,6 +243,7 @@ func TestAWatcherGetsMegabytesThroughAProxyInOneRoundTrip(t *testing.T) {
 type crowded struct {
 	*testing.T
 	*apitest.Node
+	server   *etcdapi.Server
 	conn     *grpc.ClientConn
 	answered chan struct{} // gets an element as the node ends a call
 	unread   context.Context
@@ -254,7 +255,8 @@ var mebibyte = make([]byte, 1<<20)
 func crowd(t *testing.T) *crowded {
 	c := &crowded{T: t, Node: apitest.NewNode(t), answered: make(chan struct{}, 1000)}
 	c.unread, c.end = context.WithCancel(t.Context())
-	_, address := c.Serve(t, c, etcdapi.Options{ObserveRead: func(time.Time) { c.answered <- struct{}{} }})
+	server, address := c.Serve(t, c, etcdapi.Options{ObserveRead: func(time.Time) { c.answered <- struct{}{} }})
+	c.server = server
 	c.conn = dialSmall(t, address, frontend.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: time.Minute})
 	_, err := dial(t, clientv3.Config{}, address).Put(t.Context(), string(key), string(mebibyte))
 	must(t, err)
@@ -329,6 +331,12 @@ func TestListsThatWaitTheirTurnStayWithinTheProxysLimit(t *testing.T) {
 		must(t, err)
 		must(t, list.SendMsg(&pb.RangeRequest{Key: key}))
 		<-c.answered
+	}
+	// The node is in this process too, and holds each list until the proxy has read it. The one call that stays is for the proxy's views.
+	for began := time.Now(); c.server.Usage()[quota.Streams].Held > 1; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the proxy has not read the lists")
+		}
 	}
 	requireLittleGrowth(t, before, 32<<20)
 }
