@@ -45,7 +45,11 @@ func ask[Request, Response any](cmd *cobra.Command, q *question, m operator.Meth
 		answer, err = m.Call(ctx, c.ActiveConnection(), r)
 	}
 	if err != nil {
-		return answer, fmt.Errorf("asking --endpoints %s: %s", strings.Join(q.endpoints, ","), status.Convert(err).Message())
+		why := status.Convert(err).Message()
+		if hungUp := strings.Contains(why, "server preface"); hungUp && config.TLS == nil {
+			why += ". If the node uses TLS, give --cacert"
+		}
+		return answer, fmt.Errorf("asking --endpoints %s: %s", strings.Join(q.endpoints, ","), why)
 	}
 	return answer, nil
 }

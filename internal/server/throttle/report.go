@@ -108,7 +108,7 @@ func (r Report) IsCounting() bool {
 func (r Report) WriteTable(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if len(r.Limits) == 0 {
-		fmt.Fprintln(out, "There are no limits to show.")
+		fmt.Fprintln(out, "There are no limits on what you asked about.")
 	} else {
 		fmt.Fprintln(out, "MEASURE\tLIMIT\tUSED\tSHARE\tENDS\tON")
 	}
