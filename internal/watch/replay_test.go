@@ -364,3 +364,33 @@ func TestAWatcherThatBoardsANarrowPassGetsItsOwnValues(t *testing.T) {
 		second.verify()
 	})
 }
+
+func TestACrowdThatWatchesAFifthOfTheKeysReadsLittleMoreThanAFifthOfHistory(t *testing.T) {
+	withLongValues(t, func(r rig, stored int64) {
+		c := r.connect()
+		for i := 100; i < 200; i += 2 {
+			c.watch(Request{Range: prefix(machine(i)), Start: 1, PrevKV: true})
+			c.watch(Request{Range: prefix(machine(i + 600)), Start: 1})
+		}
+		settle()
+		if c.verify(); r.Bucket.BytesRead.Load() > stored*2/5 {
+			r.t.Fatalf("read %d bytes of a history of %d", r.Bucket.BytesRead.Load(), stored)
+		}
+	})
+}
+
+func TestWatchersThatBoardACrowdsPassGetTheirOwnValues(t *testing.T) {
+	withLongValues(t, func(r rig, _ int64) {
+		crowd, late := r.connect(), r.connect()
+		for i := 100; i < 300; i += 2 {
+			crowd.watch(Request{Range: prefix(machine(i)), Start: 1})
+		}
+		for _, i := range []int{101, 0, 999, 500} {
+			time.Sleep(bucketLatency / 2)
+			late.watch(Request{Range: prefix(machine(i)), Start: 1000, PrevKV: true})
+		}
+		settle()
+		crowd.verify()
+		late.verify()
+	})
+}
