@@ -145,3 +145,23 @@ func TestReadingsAcrossARestartShowNothing(t *testing.T) {
 		t.Error("a part of a reading was taken")
 	}
 }
+
+// The first three are modelled on real leaders, on machines of eight cores whose network took about two.
+func TestThreadsThatWaitForEachOtherAreNotStarved(t *testing.T) {
+	for name, x := range map[string]struct {
+		ran, waited, busy, stolen, limit float64
+		starved                          bool
+	}{
+		"catching up after a takeover": {4.1, 2.3, 5.6, 0.6, 8, false},
+		"taking a bulk load":           {3.6, 2.1, 5.1, 0.3, 8, false},
+		"robbed by its host":           {2.5, 2.4, 3.3, 3.5, 8, true},
+		"beside two busy loops":        {0.3, 1, 1, 0, 1, true},
+		"alone under a low limit":      {0.4, 1.3, 0.4, 0, 0.4, true},
+	} {
+		of := func(cores float64) time.Duration { return time.Duration(cores * float64(time.Second)) }
+		p, ok := paceBetween(Reading{At: of(1)}, Reading{At: of(2), Ran: of(x.ran), Waited: of(x.waited), Busy: of(x.busy), Stolen: of(x.stolen), MilliCores: uint64(1000 * x.limit)})
+		if !ok || p.isStarved() != x.starved {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}

@@ -1,7 +1,7 @@
 // Package pace tells a leader whose machine is starved when another voter's is much quicker.
 //
 // It goes by the share that a process gets of the processor time that it asks for. That does not depend on its role, as the
-// time of a write or a sync would: an overload keeps any leader busy, but withholds nothing from it.
+// time of a write or a sync would: an overload keeps any leader busy, but nobody else withholds anything from it.
 // It decides only when to hand over, and to whom. See journal/1111-a-slow-leader-hands-over.md.
 package pace
 
@@ -58,6 +58,9 @@ type Pace struct {
 	Cores float64
 }
 
+// limitShare is how much of its MilliCores a process uses once they are what holds it back.
+const limitShare = 0.75
+
 // paceBetween reports false if the readings show nothing, as across a restart.
 func paceBetween(a, b Reading) (_ Pace, ok bool) {
 	passed, ran, waited, busy, stolen := b.At-a.At, b.Ran-a.Ran, b.Waited-a.Waited, b.Busy-a.Busy, b.Stolen-a.Stolen
@@ -65,5 +68,10 @@ func paceBetween(a, b Reading) (_ Pace, ok bool) {
 		return Pace{}, false
 	}
 	part := func(got, lost time.Duration) float64 { return 1 - float64(lost)/float64(max(got+lost, 1)) }
-	return Pace{part(ran, waited) * part(busy, stolen), float64(ran) / float64(passed)}, true
+	cores := float64(ran) / float64(passed)
+	// Its threads also wait for each other, which they would do on any machine. But at a limit of its own they wait for that.
+	if atLimit := cores >= limitShare*float64(b.MilliCores)/1000; !atLimit && busy > 0 {
+		waited = time.Duration(float64(waited) * part(max(busy-ran, 0), ran))
+	}
+	return Pace{part(ran, waited) * part(busy, stolen), cores}, true
 }
