@@ -42,6 +42,7 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 type visit struct {
 	options
 	shift
+	crowd            crowd
 	endpoints        []string
 	then             []string
 	generators       int
@@ -58,6 +59,7 @@ func loadCommand() *cobra.Command {
 	f.StringSliceVar(&v.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "the servers, as host:port")
 	f.StringSliceVar(&v.load.WatchEndpoints, "watch-endpoints", nil, "the servers for watchers (default: --endpoints)")
 	v.addFlags(f)
+	v.crowd.addFlags(f)
 	f.StringSliceVar(&v.then, "then", nil, "more rates to measure after --rate, each as RATE or RATE:DURATION")
 	f.IntVar(&v.generators, "generators", 1, "how many generators move in step, each with its own --prefix")
 	f.StringVar(&v.party, "party", "", "a name for those generators, which the store has not seen before (default: --seed)")
@@ -148,6 +150,9 @@ func (v *visit) steps() ([]step, error) {
 		}
 		steps = append(steps, next)
 	}
+	if c := v.crowd; c.step < 0 || c.step > len(v.then) || c.every < 1 || c.revisions < 1 {
+		return nil, errors.New("--storm-step must name a rate of --then, and --storm-every and --storm-revisions must be positive")
+	}
 	return steps, nil
 }
 
@@ -158,9 +163,17 @@ func (v *visit) work(g *load.Generator, steps []step) error {
 	if err := v.attach(g, g.Fleet.Watches(), g.Fleet.Connections()); err != nil {
 		return err
 	}
-	for _, s := range steps {
+	oldest, awaitStorm := g.Revision(), func() error { return nil }
+	for i, s := range steps {
+		var storm *load.Audience
+		if i > 0 && i == v.crowd.step {
+			storm = v.crowd.gather(g, oldest)
+		}
 		if err := g.Meet(); err != nil {
 			return err
+		}
+		if storm != nil {
+			awaitStorm = replayAfterTakeover(g, storm)
 		}
 		cores := system.MeterCores(os.Getpid())
 		r, err := s.play(g, "given", s.rate)
@@ -168,6 +181,9 @@ func (v *visit) work(g *load.Generator, steps []step) error {
 			return err
 		}
 		r.Usage.GeneratorCores, v.report.Shifts = cores(), append(v.report.Shifts, r)
+	}
+	if err := awaitStorm(); err != nil {
+		return err
 	}
 	return g.Meet() // or its audit would slow those that are still measuring
 }

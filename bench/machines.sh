@@ -6,8 +6,8 @@ here=$(dirname "$(realpath "$0")")
 emulated='s3://cairn/target?endpoint=http://127.0.0.1:9000'
 : "${RESULTS:?a folder for logs and traces}" "${WORK:?a folder for data}"
 : "${BIN:=$here}" "${GENERATORS:=6}" "${BUCKET:=$emulated}"
-if [ "$BUCKET" = "$emulated" ]; then
-	export AWS_ACCESS_KEY_ID=x AWS_SECRET_ACCESS_KEY=x AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
+if [ "$BUCKET" = "$emulated" ]; then # the emulator's log names a node by its key
+	export AWS_ACCESS_KEY_ID=${2:-x} AWS_SECRET_ACCESS_KEY=x AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 fi
 mkdir -p "$RESULTS" "$WORK"
 ulimit -n "$(ulimit -Hn)"
@@ -40,7 +40,7 @@ node) # HOST ZONE FLAG...
 		--peer-listen 0.0.0.0:2380 --peer-advertise "$2:2380" --client-listen 0.0.0.0:2379 --client-advertise "http://$2:2379" \
 		--insecure-listen --enable-pprof "${@:4}"
 	;;
-sample) # FLAG...
+sample) # FLAG...; give --interface if a tunnel carries each byte over several
 	start sample bench sample "$RESULTS/machine-$(date +%s).trace" "${@:2}"
 	;;
 generator) # NUMBER FLAG...
