@@ -444,6 +444,10 @@ Each is true of the commits that it names.
 - [1260](1260-rules-beside-their-code.md) The design pages explain, and the rules stand beside their code
 - [1265](1265-the-manual-followed-to-the-letter.md) The manual, followed to the letter
 - [1250](1250-the-words-of-the-code.md) The manual keeps 25 terms, and this page keeps the rest
+- [1230](1230-a-crowd-reads-its-own-keys.md) A crowd reads only its own keys
+- [1231](1231-the-last-run-at-full-size.md) The last run at full size
+- [1232](1232-memory-ready-before-a-collection.md) The leader's collections: five tries, and no change
+- [1233](1233-a-busy-leader-is-not-starved.md) A busy leader is not starved
 
 ## Bugs
 
