@@ -3,7 +3,7 @@
 Decision: of the time that a leader's threads wait for a core, only the share that other processes ran counts as withheld. 2027-01-10. It amends [1111](1111-a-slow-leader-hands-over.md).
 
 That page says that an overload withholds nothing from a leader. On eight cores it does: Go's eight processors, the threads in system calls and the collector wait for each other, and for the network's two cores.
-So in [the fifth run on nine machines](1120-the-whole-target-on-nine-machines.md) a leader handed over during the loading, and another 4 s after it had taken over from a paused one. Their shares were 60% and 57%, though their hosts withheld under a tenth.
+So in [the fifth run on nine machines](1120-the-whole-target-on-nine-machines.md) a leader handed over during the loading, and another 4 s after it had taken over from a paused one. Their shares were 60% and 57%, though their hosts withheld a tenth or so at most.
 Each handover cost a second gap in the writes, and the successor had the same work.
 
 | option | |
