@@ -87,7 +87,9 @@ func TestOneCommandNamesTheCulpritOfEachIncident(t *testing.T) {
 			}
 		})
 	}
-	repeat(5*time.Millisecond, func() error { return errorOf(hot.Put(loading, "/tenants/hot/key", strings.Repeat(value, 2000))) })
+	for range 12 { // so that it makes nine writes in ten, however long each takes
+		repeat(110*time.Millisecond, func() error { return errorOf(hot.Put(loading, "/tenants/hot/key", strings.Repeat(value, 2000))) })
+	}
 	repeat(200*time.Millisecond, func() error {
 		return errorOf(lister.Get(metadata.AppendToOutgoingContext(loading, frontend.ClientKey, "10.9.9.9"), "/tenants/lister/junk/", clientv3.WithPrefix()))
 	})
