@@ -5,7 +5,7 @@
 ## The cause
 
 The test opens a watch while it makes a write, so the first guess was a race in the watch hub or the proxy: an event without its previous version, or a stream that ends with the wrong code. That was wrong.
-Some 40,000 such watches and 500 new clusters passed, with single processes stopped for up to 9 s, all stopped together for up to 5 s, or 60 spinning processes on their core.
+Some 40,000 such watches and 500 new clusters gave no such error, with single processes stopped for up to 9 s, all stopped together for up to 5 s, or 60 spinning processes on their core.
 
 The answer was in the nodes' logs, which a failed test keeps in the temporary directory. **Look there first.** The nodes had been stalled for up to 2.3 s at a time, a proxy had taken 5 s to start, and the cluster went through
 two takeovers, with no leader for 11 s. Kubernetes' watches require a leader, and such a watch is documented to end after 3 s without one. The error's text is lost, so that last step is inferred. The test is unchanged.
@@ -33,4 +33,11 @@ A script stopped all of a test's processes together for about 100 ms, and let th
 | test | cause | what was done |
 |---|---|---|
 | `TestListsThatWaitTheirTurnStayWithinTheProxysLimit` | It weighed the heap for four seconds at most, while the node, which is in the same process, was still sending 100 MB. It failed 8 runs of 9, and came within 4 MiB of its limit when it was not stopped. | It waits until the node has sent them. The limit and the four seconds are the same. It passed 12 runs of 12, with 2 to 9 MiB. |
+| `TestOneCommandNamesTheCulpritOfEachIncident` | `cairn top` shows a prefix in place of its parent only if it has nine tenths of the load. One writer had to make 30 writes a second for that, so a write of over 28 ms failed the test. | Twelve writers make the same 100 writes a second, and keep their share however slow each write is. |
 | `TestAPausedClientWhoseWindowIsFullGetsNoListAtItsAddressRefused` | It takes 90 of its 120 seconds, and 99 under the race detector, nearly all of it waiting. | With the detector it runs in the second turn. |
+
+Two limits remain, and only the turns guard against them.
+
+- A node without voters, as every new cluster's first is, may write the head only after a read of the bucket that began since its last stall of 130 ms. Stopped for that long five times in two seconds, one never became the leader in two minutes.
+  That is the fence against a paused leader, working as designed. It is the likely cause of the clusters that never became ready in [the third run](1170-ci-within-its-cores.md#the-third) before these.
+- A story of test/recovery has two minutes in all, and several take 60 to 75 s. With half of their time taken away, on a crowded machine, two of them ran out.
