@@ -448,6 +448,7 @@ Each is true of the commits that it names.
 - [1231](1231-the-last-run-at-full-size.md) The last run at full size
 - [1232](1232-memory-ready-before-a-collection.md) The leader's collections: five tries, and no change
 - [1233](1233-a-busy-leader-is-not-starved.md) A busy leader is not starved
+- [1240](1240-naming-the-long-conditions.md) Naming the long conditions, and why the product did not shrink
 
 ## Bugs
 
