@@ -52,6 +52,11 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 
 // Next is the function Next, with memory from s.
 func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt Salt) *Entry {
+	return s.next(after, epoch, stamp, body, salt, nil)
+}
+
+// next gives the entry the memory of changes, unless that is nil. It may be the body's own.
+func (s *Stock) next(after Position, epoch Epoch, stamp Stamp, body *Body, salt Salt, changes []KeyValue) *Entry {
 	revision, flags := after.Revision, byte(0)
 	switch {
 	case body.JumpTo != 0:
@@ -80,6 +85,9 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	e, b := s.entry(size, len(body.Changes))
 	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
 	e.JumpTo, e.parent, e.storesValues = body.JumpTo, after.Checksum, flags&storesValues != 0
+	if changes != nil {
+		e.Changes = changes
+	}
 	e.makeChanges(len(body.Changes), e.Changes)
 	b = binary.LittleEndian.AppendUint64(b[:prefixBytes], uint64(after.Checksum))
 	for _, v := range header {
@@ -90,6 +98,7 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 	}
 	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
 	for i := range body.Changes {
+		warmChangesAt(body.Changes, i)
 		kv, own := &body.Changes[i], &e.Changes[i]
 		b = codec.AppendBytes(b, kv.Key)
 		own.Key = tail(b, len(kv.Key))

@@ -15,3 +15,9 @@ const (
 func (s Salt) Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 	return (*Stock)(nil).Next(after, epoch, stamp, &body, s)
 }
+
+// NextInPlace is Next for a body that nobody else refers to. The entry takes over the memory of its changes, which for a huge deletion
+// is most of what would be allocated.
+func (s Salt) NextInPlace(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
+	return (*Stock)(nil).next(after, epoch, stamp, &body, s, body.Changes)
+}

@@ -59,6 +59,21 @@ func WarmKeysAt(records []Record, i int) {
 	runtime.KeepAlive(sum)
 }
 
+// warmChangesAt is WarmKeysAt for the changes of one entry. A deletion's keys lie wherever the state has them.
+func warmChangesAt(changes []KeyValue, i int) {
+	const together = 64
+	if i%together != 0 || len(changes)-i < together {
+		return
+	}
+	var sum byte
+	for j := range changes[i : i+together] {
+		if key := changes[i+j].Key; len(key) > 0 {
+			sum += key[0] + key[len(key)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 func (e *Entry) touch() byte { return byte(int(e.Revision) + len(e.Changes) + len(e.encoded)) }
 
 func (e *Entry) touchChange() byte {

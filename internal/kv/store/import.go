@@ -90,7 +90,7 @@ func (s *State) repeat(changes []entry.KeyValue) ([]entry.KeyValue, Refusal) {
 			own[string(kv.Key)] = kv
 		}
 	}
-	return changes, Accepted
+	return slices.Clone(changes), Accepted // the entry may take over their memory
 }
 
 // replacePolicy returns the edit that leaves only whole's users and roles. Tokens outlast it.

@@ -193,25 +193,56 @@ func (t *keyTable) release(slots []slot) {
 // lease's deletions, or a restore. Their keys are close in the tree, and their hints far apart.
 const walkEditsMin = 1024
 
+// readAheadKeys is how many versions of a range are fetched together, so that the waits for memory overlap.
+const readAheadKeys = 128
+
 // A keyFinder finds keys that come in order.
 type keyFinder struct {
 	*keyTable
-	many bool
-	next []slot // the rest of the leaf that had the last one
+	many       bool
+	next       []slot // some of those that follow the last one
+	neighbours int    // how many in a row were next to the one before
+	ahead      []slot // the memory of next, after readAhead
 }
 
 func (f *keyFinder) find(key []byte) (slot, *entry.KeyValue) {
 	if !f.many {
 		return f.keyTable.find(key)
 	}
-	if len(f.next) == 0 || !bytes.Equal(f.key(f.next[0]), key) {
+	if len(f.next) == 0 && f.neighbours >= fanout {
+		f.readAhead(key)
+	}
+	if len(f.next) > 0 && !bytes.Equal(f.key(f.next[0]), key) {
+		f.next, f.neighbours = nil, 0
+	}
+	if len(f.next) == 0 {
 		leaf, place := f.search(key)
 		if leaf == nil {
+			f.neighbours = 0
 			return 0, nil
 		}
 		f.next = leaf.items[place:]
 	}
 	i := f.next[0]
-	f.next = f.next[1:]
+	f.next, f.neighbours = f.next[1:], f.neighbours+1
 	return i, f.versions.at(i)
+}
+
+// readAhead sets next to the slots from key on, and brings their versions into the cache.
+func (f *keyFinder) readAhead(key []byte) {
+	first := f.rank(key)
+	if first == f.len() {
+		return
+	}
+	ahead := slices.Grow(f.ahead[:0], readAheadKeys)
+	f.order.root.ascendLeaves(first, func(slots []slot) bool {
+		ahead = append(ahead, slots...)
+		return len(ahead)+fanout <= readAheadKeys
+	})
+	var versions [readAheadKeys]*entry.KeyValue
+	for n, i := range ahead {
+		versions[n] = f.versions.at(i)
+	}
+	warm(versions[:len(ahead)])
+	f.next, f.ahead = ahead, ahead
 }

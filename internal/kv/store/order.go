@@ -139,13 +139,28 @@ func (t *keyTable) reorder(edits []edit[slot]) {
 		}
 	}
 	old := t.order.root
-	t.order = t.order.withSorted(edits, func(a, b slot) int {
-		if a == b {
-			return 0
-		}
-		return bytes.Compare(t.key(a), t.key(b))
-	}, nil)
+	if first, ok := t.areOneRange(edits); ok {
+		t.order = t.order.without(first, first+len(edits))
+	} else {
+		t.order = t.order.withSorted(edits, t.compare, nil)
+	}
 	t.noteCriticalBits(t.order.root, old)
+}
+
+func (t *keyTable) compare(a, b slot) int {
+	if a == b {
+		return 0
+	}
+	return bytes.Compare(t.key(a), t.key(b))
+}
+
+// areOneRange reports whether edits remove several keys and leave none between them, and the rank of the first.
+func (t *keyTable) areOneRange(edits []edit[slot]) (first int, ok bool) {
+	if len(edits) < 2 || slices.ContainsFunc(edits, func(e edit[slot]) bool { return !e.remove }) {
+		return 0, false
+	}
+	first = t.rank(t.key(edits[0].item))
+	return first, t.rank(t.key(edits[len(edits)-1].item)) == first+len(edits)-1
 }
 
 // withinLeaf returns a copy of n after one edit, or nil if that splits a leaf, leaves it sparse or changes its first

@@ -197,6 +197,27 @@ func (n *node[T]) appendEdited(level []*node[T], edits []edit[T], compare func(a
 	return appendParents(level, joinSparse(append(children, n.children[next:]...)))
 }
 
+// without returns t without the items whose ranks are from from up to end. It visits only the nodes at their two edges.
+func (t tree[T]) without(from, end int) tree[T] { return rooted(t.root.appendWithout(nil, from, end)) }
+
+// appendWithout appends what is left of n, if anything. The ranks count from n's first item.
+func (n *node[T]) appendWithout(level []*node[T], from, end int) []*node[T] {
+	switch {
+	case end <= 0 || from >= n.size:
+		return append(level, n)
+	case from <= 0 && end >= n.size:
+		return level
+	case n.children == nil:
+		return appendLeaves(level, slices.Concat(n.items[:max(from, 0)], n.items[min(end, n.size):]))
+	}
+	children := make([]*node[T], 0, len(n.children))
+	for _, child := range n.children {
+		children = child.appendWithout(children, from, end)
+		from, end = from-child.size, end-child.size
+	}
+	return appendParents(level, joinSparse(children))
+}
+
 func editedItems[T any](old []T, edits []edit[T], compare func(a, b T) int, changed func(old, current T)) []T {
 	items := make([]T, 0, min(fanout, len(old)+len(edits)))
 	for _, e := range edits {

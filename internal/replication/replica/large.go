@@ -48,7 +48,7 @@ func (r *Replica) proposeLarge(build func(*store.State, entry.Stamp) *entry.Body
 	var next applied
 	r.compute(func(base *store.State) {
 		if body := build(base, stamp); body != nil {
-			next = stageLarge(base, r.Salt.Next(base.Position(), epoch, stamp, *body))
+			next = stageLarge(base, r.Salt.NextInPlace(base.Position(), epoch, stamp, *body))
 		}
 	}, func(current bool) {
 		// The backlog had room when this began, and has not grown since.
