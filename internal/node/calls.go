@@ -94,7 +94,11 @@ func (c *calls) localChunk(chunk head.Chunk) []byte {
 		return nil
 	}
 	if chunk.Omitted == 0 {
-		records = c.history.WithPrevious(records, cacheTimeout, new([]byte))
+		return c.archive.RepackChunk(chunk, c.history.WithPrevious(records, cacheTimeout, new([]byte)))
+	}
+	// Its writer most likely left out only the long previous values, or else had none at hand.
+	if data := c.archive.RepackChunk(chunk, c.history.WithPreviousUpTo(uploadedPreviousBytesMax, records, cacheTimeout, new([]byte))); data != nil {
+		return data
 	}
 	return c.archive.RepackChunk(chunk, records)
 }

@@ -29,7 +29,7 @@ const (
 func (e *env) SpillChunks(after entry.Position, chunks [][]entry.Record, done func([]head.Chunk, error)) {
 	startRequest(e, done, func(context.Context) ([]head.Chunk, error) {
 		return e.archive.SpillChunks(e.peers.Cluster, after, chunks, func(records []entry.Record, pack func([]entry.Record)) {
-			e.withPrevious(records, spillValuesTimeout, pack)
+			e.withPrevious(math.MaxInt, records, spillValuesTimeout, pack)
 		})
 	})
 }

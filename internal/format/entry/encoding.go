@@ -102,7 +102,10 @@ func (s *Stock) next(after Position, epoch Epoch, stamp Stamp, body *Body, salt 
 		kv, own := &body.Changes[i], &e.Changes[i]
 		b = codec.AppendBytes(b, kv.Key)
 		own.Key = tail(b, len(kv.Key))
-		v := kv.Value.at(i)
+		var v Value
+		if kv.Value.Len() > 0 {
+			v = kv.Value.at(i)
+		}
 		if b = v.append(b); !v.Large() {
 			v.bytes = tail(b, v.Len())
 		}

@@ -29,6 +29,13 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		if len(body.Changes) == 0 && random.IntN(2) == 0 {
 			body.JumpTo = after.Revision + 1000
 		}
+		if len(made)%5 == 0 {
+			want := Next(after, 3, Stamp{}, body)
+			if made = append(made, Salt(nil).NextInPlace(after, 3, Stamp{}, body)); !reflect.DeepEqual(made[len(made)-1], want) {
+				t.Fatalf("entry %v differs if it is made in place", want.Position)
+			}
+			continue
+		}
 		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64(), timingAfter(after, random)}, &body, salts[len(made)%3]))
 	}
 	for _, b := range given {

@@ -152,6 +152,31 @@ func TestEveryKeyTableAgreesWithAPlainTreeWhateverIsWrittenLater(t *testing.T) {
 	}
 }
 
+// The table may lack some of the keys that are deleted, and have others between them.
+func TestLongRangesAreDeletedWithOrWithoutGaps(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	pool := keyPool(random, 3*walkEditsMin)
+	editsOf := func(keys [][]byte, remove bool) (edits []keyEdit) {
+		gaps := []int{0, 0, 1, 50}[random.IntN(4)]
+		for _, key := range keys {
+			if random.IntN(len(keys)) >= gaps {
+				edits = append(edits, keyEdit{&entry.KeyValue{Key: key}, remove})
+			}
+		}
+		return edits
+	}
+	var p keyedPair
+	for range 40 {
+		from, end := max(0, random.IntN(walkEditsMin)-200), min(len(pool), len(pool)+200-random.IntN(walkEditsMin))
+		full, errFilling := p.with(editsOf(pool, false))
+		rest, err := full.with(editsOf(pool[from:end], true))
+		if err := errors.Join(errFilling, err, full.check(pool), rest.check(pool)); err != nil {
+			t.Fatal(err)
+		}
+		p = rest
+	}
+}
+
 func TestReadersOfAStateSeeNoneOfTheWritesThatShareItsGeneration(t *testing.T) {
 	const keys = 4
 	l, states := newLeader(), make(chan *State, 64)

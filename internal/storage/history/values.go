@@ -190,6 +190,11 @@ func (h *History) LoadInParallel(ctx context.Context, kvs []*entry.KeyValue, buf
 // stores, as far as this node has them. It waits for the disk for so long at most. It uses the
 // memory of *buffer, which it grows to fit.
 func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, buffer *[]byte) []entry.Record {
+	return h.WithPreviousUpTo(math.MaxInt, records, timeout, buffer)
+}
+
+// WithPreviousUpTo is WithPrevious, but loads no value that is longer than bytesMax.
+func (h *History) WithPreviousUpTo(bytesMax int, records []entry.Record, timeout time.Duration, buffer *[]byte) []entry.Record {
 	records = slices.Clone(records)
 	previous, stores := make([]*entry.KeyValue, 0, len(records)), make([]bool, len(records))
 	for i, r := range records {
@@ -200,8 +205,13 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 			previous = append(previous, r.Previous...)
 		}
 	}
-	// A busy key is written twice in one chunk, and the first write may not be published yet.
+	tooLong := map[int]*entry.KeyValue{}
 	for i, kv := range previous {
+		if kv.NeedsLoading() && kv.Value.Len() > bytesMax {
+			tooLong[i], previous[i] = kv, nil
+			continue
+		}
+		// A busy key is written twice in one chunk, and the first write may not be published yet.
 		if !kv.NeedsLoading() || kv.ModRevision < records[0].Revision {
 			continue
 		}
@@ -217,6 +227,9 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 	defer cancel()
 	*buffer = slices.Grow((*buffer)[:0], int(store.UnloadedBytes(previous)))
 	h.loadLocal(ctx, previous, *buffer)
+	for i, kv := range tooLong {
+		previous[i] = kv
+	}
 	for i, r := range records {
 		if stores[i] {
 			records[i].Previous, previous = previous[:len(r.Previous)], previous[len(r.Previous):]

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,26 @@ func readsFor(t *testing.T, n *historytest.Node) int64 {
 	before := n.Bucket.Reads.Load()
 	mustRead(t, n, n.Revision(), everything, 1<<20)
 	return n.Bucket.Reads.Load() - before
+}
+
+func TestOnlyPreviousValuesUpToTheBoundAreLoaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 20})
+		for _, size := range []int{2000, 2001, 10, 2000, 0} {
+			n.Put("key", strings.Repeat("v", size))
+		}
+		records := slices.DeleteFunc(slices.Clone(n.Records()), func(r entry.Record) bool { return len(r.Previous) == 0 || r.Previous[0] == nil })
+		for i, r := range records {
+			records[i].Previous = []*entry.KeyValue{r.Previous[0].Unloaded()}
+		}
+		var loaded []bool
+		for _, r := range n.History.WithPreviousUpTo(2000, records, time.Minute, new([]byte)) {
+			loaded = append(loaded, r.Previous[0].Value.Loaded())
+		}
+		if want := []bool{true, false, true, true}; !slices.Equal(loaded, want) {
+			t.Errorf("the previous values are loaded: %v, want %v", loaded, want)
+		}
+	})
 }
 
 func TestValuesThatHaveLeftMemoryComeFromTheDisk(t *testing.T) {
