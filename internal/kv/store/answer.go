@@ -47,6 +47,32 @@ func AnswerUnseen(txn *pb.TxnRequest, v Result) *pb.TxnResponse {
 	return &x.TxnResponse
 }
 
+// AnswerDeletion is Answer if all that ran was the deletion of a range, of which the caller wants only the count, and
+// recent still has its record. Otherwise it returns nil. Putting back the keys that a huge deletion saw would take seconds.
+func AnswerDeletion(txn *pb.TxnRequest, v Result, recent func(from int64) ([]entry.Record, bool)) *pb.TxnResponse {
+	ops := branch(txn, v.Succeeded)
+	if !v.Wrote || len(ops) != 1 {
+		return nil
+	}
+	r := ops[0].GetRequestDeleteRange()
+	if len(r.GetRangeEnd()) == 0 || r.PrevKv {
+		return nil
+	}
+	records, _ := recent(v.RevisionAfter())
+	if len(records) == 0 {
+		return nil
+	}
+	keys, changes := entry.RangeOf(r.Key, r.RangeEnd), records[0].Changes
+	for _, kv := range [...]*entry.KeyValue{&changes[0], &changes[len(changes)-1]} {
+		if !kv.Deleted() || !keys.Contains(kv.Key) { // the request has borrowed another's id
+			return nil
+		}
+	}
+	deleted := &pb.DeleteRangeResponse{Header: header(v.RevisionAfter()), Deleted: int64(len(changes))}
+	op := &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
+	return &pb.TxnResponse{Header: header(v.RevisionAfter()), Succeeded: v.Succeeded, Responses: []*pb.ResponseOp{op}}
+}
+
 // OnlyWrites reports whether the branch of txn that ran has nothing but puts and
 // deletions. Its response then depends only on the keys that it replaced.
 func OnlyWrites(txn *pb.TxnRequest, v Result) bool {

@@ -163,6 +163,9 @@ func (s *Server) answerFromCompacted(ctx context.Context, r *pb.TxnRequest, v st
 
 func (s *Server) answerWith(ctx context.Context, r *pb.TxnRequest, v store.Result, at func(revision int64) (store.View, error)) (*pb.TxnResponse, error) {
 	response := store.AnswerUnseen(r, v)
+	if response == nil {
+		response = store.AnswerDeletion(r, v, s.history.Recent)
+	}
 	if response != nil {
 		s.fillHeader(response.Header, v.RevisionAfter())
 		return response, nil
