@@ -433,6 +433,7 @@ Each is true of the commits that it names.
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
 - [1151](1151-renewals-wait-for-company.md) Renewals wait for company
 - [1152](1152-large-writes-and-slow-calls.md) A huge deletion, puts of 1 MB, and the calls that are slower than etcd's
+- [1280](1280-cheaper-deletions-and-large-puts.md) A huge deletion waits less for memory, and a long previous value is only named
 - [1120](1120-the-whole-target-on-nine-machines.md) The whole target on nine machines
 - [1121](1121-followers-upload-the-chunks.md) Followers upload the chunks
 - [1122](1122-as-many-processors-as-the-load-needs.md) As many processors as the load needs
