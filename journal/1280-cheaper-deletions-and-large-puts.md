@@ -47,4 +47,5 @@ Sending the entry while the leader applies it would save 150 ms, but changes the
 
 ## Other calls
 
-Nothing was changed. The rows that stay slower make a trip to the leader or to the bucket for a promise that etcd does not make: see [771](771-four-calls-slower-than-etcds.md).
+Nothing was changed. In a short run, a lone caller had 0.40 of etcd's speed for opening a watch, 0.46 for a lock, 0.71 for a time to live and 0.88 for a put of 1 MB (2.4 with eight callers).
+Most rows that stay slower make a trip to the leader or to the bucket for a promise that etcd does not make: see [771](771-four-calls-slower-than-etcds.md).
