@@ -3,8 +3,10 @@ package watch
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/base/yield"
 )
 
 // A DirectSender is a way to a client that never waits. Live events take it whenever it
@@ -27,6 +29,8 @@ const (
 	satchelMax = 16
 	// backlogMax is how many streams may wait for each courier at work before another is woken.
 	backlogMax = 32
+	// flushesPerOffer is how many of a crowd's streams a courier flushes between offers of its core, which is about 100 µs of work.
+	flushesPerOffer = 4
 )
 
 // A priority is a kind of route. See journal/03-the-slowest-writes.md.
@@ -74,7 +78,7 @@ func (h *Hub) dispatch(own int) {
 	own = min(own, len(prompt))
 	h.routes[promptLane].join(prompt[own:])
 	h.routes[crowdLane].join(crowd)
-	h.routes[promptLane].send(prompt[:own])
+	h.routes[promptLane].send(prompt[:own], nil)
 	clear(prompt)
 	clear(crowd)
 	h.due = [lanes][]*Stream{promptLane: prompt[:0], crowdLane: crowd[:0]}
@@ -98,11 +102,15 @@ func (r *route) join(streams []*Stream) {
 func (r *route) serve() {
 	satchel := make([]*Stream, 0, satchelMax)
 	for range r.call {
+		var offers *coreOffers
+		if r.lane == crowdLane {
+			offers = &coreOffers{began: time.Now(), yield: yield.Yield}
+		}
 		for served := 0; ; served += len(satchel) {
 			if satchel = r.take(satchel[:0]); len(satchel) == 0 {
 				break
 			}
-			if r.send(satchel); served >= backlogMax {
+			if r.send(satchel, offers); served >= backlogMax {
 				served = 0
 				runtime.Gosched()
 			}
@@ -125,16 +133,16 @@ func (r *route) take(satchel []*Stream) []*Stream {
 }
 
 // send serves streams that have left the route.
-func (r *route) send(streams []*Stream) {
+func (r *route) send(streams []*Stream, offers *coreOffers) {
 	for _, s := range streams {
 		s.waitsIn[r.lane].Store(false)
 	}
-	sendAll(streams)
+	sendAll(streams, offers)
 }
 
 // sendAll sends what the streams have, and clears the slice. Streams that
 // share a connection share a write.
-func sendAll(streams []*Stream) {
+func sendAll(streams []*Stream, offers *coreOffers) {
 	for _, s := range streams {
 		if !s.trySend() {
 			wait.Wake(s.wake)
@@ -142,8 +150,32 @@ func sendAll(streams []*Stream) {
 	}
 	for _, s := range streams {
 		s.flush()
+		offers.afterFlush()
 	}
 	clear(streams)
+}
+
+// coreOffers lets other threads use the core of a courier that serves a crowd. Linux often wakes a thread on a busy core although
+// others are idle, and a write would then wait there for milliseconds. See journal/1220-the-slowest-writes-again.md.
+type coreOffers struct {
+	began   time.Time
+	yield   func()
+	flushes int
+	given   time.Duration
+}
+
+// afterFlush gives away about half of the courier's time at most, which is less than bulk work does. With nil it does nothing.
+func (o *coreOffers) afterFlush() {
+	if o == nil {
+		return
+	}
+	if o.flushes++; o.flushes%flushesPerOffer != 0 {
+		return
+	}
+	if now := time.Now(); 2*o.given < now.Sub(o.began) {
+		o.yield()
+		o.given += time.Since(now)
+	}
 }
 
 func (s *Stream) flush() {

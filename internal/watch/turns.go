@@ -54,7 +54,7 @@ func (t *turns) serve(ctx context.Context) {
 			select {
 			case s := <-t.streams:
 				s.awaitsTurn.Store(false)
-				if sendAll([]*Stream{s}); paced {
+				if sendAll([]*Stream{s}, nil); paced {
 					yield.Yield()
 				}
 			case <-ctx.Done():

@@ -13,6 +13,8 @@ const (
 	// From busyPercent of one thread's time the loop is busy, and from overPercent it is overloaded.
 	busyPercent = 25
 	overPercent = 90
+	// The loop is behind once it has worked for behindAfter without having to wait.
+	behindAfter = 400 * time.Microsecond
 )
 
 // A load says how much work the tasks have had lately, on the loop or off it.
@@ -40,4 +42,14 @@ func (l *load) review(now time.Time) {
 		l.percent.Store(l.work.Swap(0) / int64(passed/100))
 		l.since = now
 	}
+}
+
+// workingSince is when the loop last had to wait for events, since epoch. It is 0 while it waits, and if there is no loop.
+var workingSince atomic.Int64
+
+// IsBehind reports whether sockets are probably waiting for the loop. Work that could be done in place to save a
+// wake-up should then go to another goroutine. See journal/1220-the-slowest-writes-again.md.
+func IsBehind() bool {
+	since := time.Duration(workingSince.Load())
+	return since != 0 && time.Since(epoch)-since > behindAfter
 }

@@ -41,6 +41,7 @@ var hasSpareCores = runtime.NumCPU() >= coresMin && runtime.GOMAXPROCS(0) >= run
 type waiter struct {
 	handedOver bool // a task since the last wait, which is next to run on this processor
 	lastWait   time.Duration
+	waitedAt   time.Duration // since epoch: the end of the last wait that was not brief
 
 	lost                time.Duration // to slow polls, lately
 	pause               time.Duration // the last
@@ -54,6 +55,7 @@ type waiter struct {
 // wait returns no events only once e has been interrupted.
 func (w *waiter) wait(e *epoll, l *load) (events []unix.EpollEvent) {
 	began := time.Now()
+	workingSince.Store(0)
 	l.review(began)
 	if w.mayKeepProcessor(began) && !l.isOver() {
 		if hasSpareCores && l.isBusy() {
@@ -67,6 +69,12 @@ func (w *waiter) wait(e *epoll, l *load) (events []unix.EpollEvent) {
 		events = e.sleep()
 	}
 	w.lastWait = time.Since(began)
+	if w.lastWait >= briefWait {
+		w.waitedAt = began.Sub(epoch) + w.lastWait
+	}
+	if len(events) > 0 {
+		workingSince.Store(int64(w.waitedAt))
+	}
 	return events
 }
 
