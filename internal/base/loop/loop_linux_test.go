@@ -156,3 +156,17 @@ func TestPollingStopsWhileOthersNeedTheCore(t *testing.T) {
 		}
 	}
 }
+
+// A busy machine may have the loop taken over meanwhile, so this tries until it has seen both answers.
+func TestTheLoopIsBehindUntilItNextWaits(t *testing.T) {
+	for behind := false; !behind; {
+		<-onTheLoop(t, func(*Conn) {
+			for began := time.Now(); time.Since(began) <= behindAfter; {
+			}
+			behind = IsBehind()
+		})
+	}
+	for IsBehind() {
+		time.Sleep(time.Millisecond)
+	}
+}
