@@ -35,3 +35,10 @@ func TestWritesAreConfirmedThoughTheBacklogHoldsOneAndCommitsWaitForTheBucket(t 
 		t.Fatal(err)
 	}
 }
+
+func TestWritesGoOnSoonThoughACutLeavesFourSidesAndTheBucketIsSlow(t *testing.T) {
+	known.SlowBug(t, "seeds-6", "no write was confirmed for 5s")
+	if _, err := runCutSeed(1400100206, nil); err != nil {
+		t.Fatal(err)
+	}
+}
