@@ -47,3 +47,12 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySeveralChangesAreTakenOver(t *testing.T) {
+	for _, n := range []int{1, 2} {
+		body := Body{Changes: make([]KeyValue, n)}
+		if e := Salt(nil).NextInPlace(Origin, 1, Stamp{}, body); (&e.Changes[0] == &body.Changes[0]) != (n > 1) {
+			t.Errorf("an entry of %d changes has the wrong memory", n)
+		}
+	}
+}

@@ -19,5 +19,8 @@ func (s Salt) Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 // NextInPlace is Next for a body that nobody else refers to. The entry takes over the memory of its changes, which for a huge deletion
 // is most of what would be allocated.
 func (s Salt) NextInPlace(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
+	if len(body.Changes) <= 1 { // which may lie inside something larger, that the entry must not keep alive
+		return s.Next(after, epoch, stamp, body)
+	}
 	return (*Stock)(nil).next(after, epoch, stamp, &body, s, body.Changes)
 }
