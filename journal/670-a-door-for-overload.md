@@ -32,7 +32,7 @@ Three nodes on one core of a busy machine, one run each, so a difference of ten 
 | large writes pass the door too; turns go by time | not run | 69%, well after 4 s; with gRPC's client it collapsed |
 | longer turns for a reader that is 250 ms behind; the generator no longer repeats at once what has timed out | not run | with gRPC's client 55%, well after 4.75 s |
 
-The last row has two changes, and we did not separate them. [The figures](../docs/performance.md#overload) from a machine that ran nothing else are in the guide. There the old build, in one run each,
+The last row has two changes, and we did not separate them. [The figures](1221-figures-since-v0.4.0.md#overload) from a machine that ran nothing else are in the guide. There the old build, in one run each,
 fell to 40% of its capacity for heartbeats and to half for the fleet's writes, and both runs were given up.
 
 ## Wrong guesses

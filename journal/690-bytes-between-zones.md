@@ -9,7 +9,7 @@ It must cross twice. So sending no value back, which [251](251-differences.md) p
 
 ## The count
 
-TCP's payload between zones, in bytes for each write, on three busy cores. [performance.md](../docs/performance.md#traffic-between-zones) has the commands. Where there are two runs, both are given.
+TCP's payload between zones, in bytes for each write, on three busy cores. [performance.md](1221-figures-since-v0.4.0.md#traffic-between-zones) has the commands. Where there are two runs, both are given.
 
 | | the fleet, 1+1+1 | 2+2+1 | 3 voters, 3 learners | heartbeats, 1+1+1 | 2+2+1 | 3 and 3 |
 |---|---|---|---|---|---|---|

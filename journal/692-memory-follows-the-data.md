@@ -61,7 +61,7 @@ A view of the past is counted as if each write since had copied a path of the tr
 
 ## Six million keys
 
-One node with `--memory-bytes 16GiB`, on three shared cores: [performance.md](../docs/performance.md#memory) has the command. The values were cut to 850 bytes for want of disk. A value of over 256 bytes takes the same memory whatever its size.
+One node with `--memory-bytes 16GiB`, on three shared cores: [performance.md](1221-figures-since-v0.4.0.md#memory) has the command. The values were cut to 850 bytes for want of disk. A value of over 256 bytes takes the same memory whatever its size.
 
 | keys | index | recent records | clients and watchers | request ids, buffers | counted | live heap and stacks | peak resident |
 |---|---|---|---|---|---|---|---|

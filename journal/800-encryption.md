@@ -33,7 +33,7 @@ And whoever can write a record to the bucket was sent every write as a peer, so 
 
 ## What it costs
 
-The commands are in [Performance](../docs/performance.md#encryption). The three were run in turn, on a quiet 32-core machine.
+The commands are in [Performance](1221-figures-since-v0.4.0.md#encryption). The three were run in turn, on a quiet 32-core machine.
 
 | | the commit before | without a key | with one |
 |---|---|---|---|

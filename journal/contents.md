@@ -431,6 +431,7 @@ Each is true of the commits that it names.
 - [1170](1170-ci-within-its-cores.md) CI within its cores
 - [1210](1210-ci-in-turns.md) CI in turns
 - [1220](1220-the-slowest-writes-again.md) The slowest writes, again
+- [1221](1221-figures-since-v0.4.0.md) Figures of the builds between v0.4.0 and the last timings
 - [1150](1150-an-idle-node-sleeps.md) An idle node sleeps
 - [1151](1151-renewals-wait-for-company.md) Renewals wait for company
 - [1152](1152-large-writes-and-slow-calls.md) A huge deletion, puts of 1 MB, and the calls that are slower than etcd's
