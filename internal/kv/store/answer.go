@@ -63,8 +63,8 @@ func AnswerDeletion(txn *pb.TxnRequest, v Result, recent func(from int64) ([]ent
 		return nil
 	}
 	keys, changes := entry.RangeOf(r.Key, r.RangeEnd), records[0].Changes
-	for _, kv := range [...]*entry.KeyValue{&changes[0], &changes[len(changes)-1]} {
-		if !kv.Deleted() || !keys.Contains(kv.Key) { // the request has borrowed another's id
+	for i := range changes {
+		if kv := &changes[i]; !kv.Deleted() || !keys.Contains(kv.Key) { // the request has borrowed another's id
 			return nil
 		}
 	}
