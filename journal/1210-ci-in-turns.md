@@ -41,3 +41,10 @@ Two limits remain, and only the turns guard against them.
 - A node without voters, as every new cluster's first is, may write the head only after a read of the bucket that began since its last stall of 130 ms. Stopped for that long five times in two seconds, one never became the leader in two minutes.
   That is the fence against a paused leader, working as designed. It is the likely cause of the clusters that never became ready in [the third run](1170-ci-within-its-cores.md#the-third) before these.
 - A story of test/recovery has two minutes in all, and several take 60 to 75 s. With half of their time taken away, on a crowded machine, two of them ran out.
+
+## The first run in turns
+
+It passed: 12,242 tests in 1,766 s. The turns ended after 563, 766 and 1,766 s. The host withheld 1% or less in the two readings that were taken, so the run says nothing of a starved machine.
+Kubernetes' storage suites took 170 s, where they had taken 350 to 390 s in the run that failed. The costs were left as they were, so that the next run is packed as this one was.
+
+The README's command passed in 211 s on four cores that other programs also used, with its builds cached. It took 662 core-seconds, so four quiet cores would need at least 166 s.
