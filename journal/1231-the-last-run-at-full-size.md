@@ -71,7 +71,7 @@ That storm is the brief's, and not ten times it. Afterwards, at 25,000 a second,
 
 ## Why the last were last, and what stands in the way
 
-1. **A full follower that is behind hardly gains at this rate.** This is new, and comes first. Four machines did the same: 8 to 10 syncs a second, 20,000 to 25,000 revisions a second, and idle processors where they had no clients.
+1. **A full follower that is behind hardly gains at this rate.** This is new, and comes first. Three machines did the same: 8 to 10 syncs a second, 20,000 to 25,000 revisions a second, and idle processors where they had no clients.
    The leader's step sends a whole window of 16 MiB as one batch, which arrives together and is acknowledged once. So packing, sending and applying take turns, nine times a second.
    It loses its seat, a light node turns full 30 s later and may fall into the same state, and that node's clients wait for it. This probably also explains why a bulk load unseats a voter.
    [The patch](1231-smaller-batches.patch) cuts the batches at 512 KiB. In run 4 the paused follower then synced 80 to 90 times a second, **but stayed 90,000 entries behind**, and lost its seat. Its host withheld up to a quarter of its time.
