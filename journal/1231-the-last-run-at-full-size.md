@@ -96,4 +96,4 @@ That storm is the brief's, and not ten times it. Afterwards, at 25,000 a second,
 | an empty node votes; has its values | 7 s; twice the bare download | It had its keys after 8 s, and its values after 134. | missed; that download was not timed |
 | a list that moves, or meets a full disk | twice as slow | | not measured at full size |
 | a storm's last watcher is current | 1.5 times the floor, with a write's p99 at most doubled | 122 s; the p99 was 5 s against 0.4 | missed for the writes; its floor was not timed |
-| 10,000,000 small keys on three nodes of 16 GiB | 25 ms | 8.6 ms in [one earlier run of 20 s](../docs/performance.md), on one machine | met there; not measured again |
+| 10,000,000 small keys on three nodes of 16 GiB | 25 ms | 8.6 ms in [one earlier run of 20 s](1221-figures-since-v0.4.0.md#on-one-machine), on one machine | met there; not measured again |
