@@ -324,6 +324,7 @@ Each is true of the commits that it names.
 - [2027-01-09](runs/run-2027-01-09-what-the-fixes-cost.md) What the fixes since 13136ef0 cost
 - [2027-01-09](runs/run-2027-01-09-last-checks.md) The last checks of the fixes since 13136ef0
 - [2027-01-10](runs/run-2027-01-10-last-timings.md) The last timings: 23bb854d, v0.4.0, v0.1.0 and etcd
+- [2027-01-10](runs/run-2027-01-10-the-promises.md) The promises after light nodes, limits and the loop
 - [730](730-checking-succession-zones-and-overload.md) The promise check, with succession, inlets and overload
 - [830](830-checking-guests.md) The promise check, with guests and encryption
 - [835](835-trying-to-break-the-door-and-conditional-puts.md) Trying to break the door, the takeover and conditional puts
