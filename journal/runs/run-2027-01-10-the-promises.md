@@ -88,7 +88,7 @@ More power cuts and an outage of the bucket followed, and they showed 68 s later
 It now looks further if under a second of service lay between, and the same record then passes. That admits more than the old rule did, but no promise bounds when an unknown write shows. A second reader checked the change.
 
 **`observe`, seed 120202.** A node was cut off for 20 s, and a compaction took two winners of an election meanwhile. Its two observers then went on with the winner at that very revision, and told of each later one.
-That is promise 60, and the rule had no exception for it. It now admits a skip only to the revision of a compaction, with the model's winner there, and the same record then passes. Nobody else has checked that change.
+That is promise 60, and the rule had no exception for it. It now admits a skip only to the revision of a compaction, with the model's winner there, and the same record then passes. That too admits more than the old rule did, and a second reader checked it.
 
 **`restore`, in the run *crash* of `plan upgrade`.** test/promises expected etcd's words for a denial from the restored node. A read-only node has had words of its own since before v0.4.0, so any restore with `--secure` broke that rule.
 The checker now demands exactly those, and a second reader checked that. The same seed then passed.
