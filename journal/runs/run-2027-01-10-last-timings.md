@@ -1,6 +1,6 @@
 # The last timings: 23bb854d, v0.4.0, v0.1.0 and etcd
 
-2027-01-10, on two virtual machines with 32 EPYC cores, one after the other. [Performance](../../docs/performance.md) has the commands. Every run is here, in the order of its round, and passed its checks.
+2027-01-10, on three virtual machines with 32 EPYC cores, one after the other. [Performance](../../docs/performance.md) has the commands. Every run is here, in the order of its round, and passed its checks.
 The benchmark was 23bb854d's for all. It cannot read v0.1.0's head, so for that build a patch made it wait 3 s for the voters instead.
 
 **The host was not quiet.** A figure in brackets is the seconds of processor time that it withheld during that run, loading included.
@@ -54,8 +54,13 @@ The p99 in ms across each kill; and across each pause. There was no needless tak
 | v0.4.0 (1) | 29,922 | 38 | 129 | 7,508 | 239 | 18.0 |
 | 23bb854d (30) | 29,750 | 32 | 317 | 701 | 407 | 18.0 |
 | v0.4.0 (2) | 29,906 | 37 | 163 | 3,831 | 159 | 18.3 |
+| v0.4.0 (91) | **20,439** | 3,738 | 14,099 | 10,516 | 773 | 16.8 |
+| 23bb854d (3) | 29,925 | 29 | 101 | 514 | 332 | 17.9 |
+| v0.4.0 (2) | 29,899 | 45 | 306 | 8,084 | 230 | 18.5 |
+| 23bb854d (29) | 29,810 | 40 | 296 | 734 | 310 | 18.3 |
 
-The host withheld time in each run of one build, and in none of the other. That may be chance, or the build may bring it about.
+In the first six the host withheld time from one build only, so we added four on the third machine, in the other order. The run that fell behind was each time the first at this load on its machine, perhaps because its memory had never been touched.
+The host still disturbed four runs of 23bb854d and one of v0.4.0. That may be chance, or the build may bring it about.
 
 ## Where the time goes
 
@@ -63,18 +68,26 @@ The host withheld time in each run of one build, and in none of the other. That 
 
 | | the generator's lag | to the leader, and earlier attempts | to a follower | waits for the log | two synced writes | acknowledgement | commit notice | to the last watcher | in all |
 |---|---|---|---|---|---|---|---|---|---|
+| **600,000 keys, quiet: typical** | 0.19 | 0.33 | 0.11 | 0.37 | 0.62 | 0.13 | 0.21 | 0.46 | 2.4 |
+| **the slowest 1%** | 0.73 | 2.43 | 0.25 | 1.12 | 1.48 | 0.46 | 1.34 | 2.62 | over 7.1 |
+| that run's median of the stage | 0.16 | 0.29 | 0.09 | 0.33 | 0.58 | 0.08 | 0.15 | 0.41 | 2.4 |
+| its 90% | 0.31 | 0.76 | 0.28 | 0.71 | 0.93 | 0.31 | 0.50 | 0.92 | 3.8 |
+| its last | 5.6 | 20.5 | 4.0 | 16.0 | 15.8 | 14.0 | 5.9 | 14.2 | |
 | 600,000 keys, disturbed: typical | 0.68 | 0.90 | 0.32 | 1.22 | 1.86 | 0.37 | 0.65 | 1.97 | 7.9 |
 | the slowest 1% | 3.43 | 7.46 | 1.31 | 2.77 | 4.09 | 1.36 | 2.82 | 6.55 | over 25.7 |
 | 36,000 keys, quiet, before the last change: typical | 0.20 | 0.35 | 0.11 | 0.40 | 0.67 | 0.13 | 0.19 | 0.53 | 2.6 |
 | the slowest 1% | 1.41 | 1.98 | 0.41 | 0.98 | 1.38 | 0.59 | 1.21 | 4.71 | over 9.4 |
 
-The limit, which was counted for an earlier build from the hops over loopback and one sync, is 0.26 ms. So the typical write is about ten times from it.
-On the quiet machine the leader's loop computed for 74% of the time: 25 in sending to watchers, 14 in sending to followers, 12 in steps, 6 in starting writes to the log, 4 in answers, and the rest in reading. It polled for the remainder.
-A write to the log was in flight for 74 to 79% of the time on each node.
+The first run is the whole fleet for 15 s. The limit is 0.26 ms, by an earlier estimate: two hops to polling threads take 0.02, one sync beside two other logs 0.2, and the fan-out 0.04. So the typical write takes nine times the limit.
+
+In that run the leader's loop computed for 69% of the time: about 23 in sending to watchers, 15 in sending to followers, 12 in steps, 8 in starting writes to the log, 4 in answers, and the rest in reading. It waited for sockets for the remainder.
+A follower's loop computed for 58%. A write to the log was in flight for 74% of the time on the leader, and 79% on a follower.
+
+Of the slowest 1%, 35% met a collection, 32% met a broadcast, 12% had lost a race, and 2% were large. Broadcasts had been about 70% of them before the last change, with fewer keys.
 
 ## What stands in the way
 
-1. **The log is 1.1 ms of the typical 2.6.** A write waits for the append in flight, and then for two synced writes, on a disk that three nodes share. [1131](../1131-two-syncs-again.md) says why both stay.
-2. **The p99 is the broadcast's.** That takes 12 to 15 ms, and 2% of the writes meet one. It was no quicker with four couriers than with two, so the generator, which reads all 3,000 connections, probably sets its pace.
-3. **Between broadcasts the p99 is still 5.7 to 6.7 ms.** 2% of the writes lose a race and go round twice, so it cannot be much under twice the median. Half of v0.4.0's p99 needs a median of about 1.5 ms.
+1. **The log is 1.0 ms of the typical 2.4.** A write waits for the append in flight, and then for two synced writes, on a disk that three nodes share. [1131](../1131-two-syncs-again.md) says why both stay.
+2. **The p99 is the collector's and the broadcast's.** A collection slows 1% of the writes to 5.9 ms in the median. A broadcast takes 12 to 15 ms, and 2% of the writes meet one. It was no quicker with four couriers than with two, so the generator, which reads all 3,000 connections, probably sets its pace.
+3. **Between broadcasts the p99 is still 5.7 to 6.7 ms** in quiet runs. Another 2% of the writes lose a race and go round twice, so it cannot be much under twice the median. Half of v0.4.0's p99 needs a median of about 1.5 ms.
 4. **The loops poll,** which is most of three cores whatever they have to do. Sleeping loops took 2.6 cores, and their median was 3.2 ms.
