@@ -302,6 +302,7 @@ Each begins with what became of it, and [L0](bugs/bug-L0-the-later-work.md) says
 Each is true of the commits that it names.
 
 - [2027-01-10](runs/run-2027-01-10-kubernetes-old-data-and-installs.md) Kubernetes, old data, installs and large writes, on the last build
+- [2027-01-10](runs/run-2027-01-10-seeds-on-the-last-build.md) 200,000 fresh seeds on the last build
 - [2027-01-10](runs/run-2027-01-10-seeds-after-relays-and-overrides.md) Fresh seeds after relays, thin entries and overrides
 - [2027-01-10](runs/run-2027-01-10-seeds-and-changed-tests.md) Fresh seeds after packing, layers, light nodes and caretakers, and a second reading of the tests that changed
 - [466](466-what-the-fault-tests-found.md) What the fault tests found, on one machine and on several

@@ -42,3 +42,10 @@ func TestWritesGoOnSoonThoughACutLeavesFourSidesAndTheBucketIsSlow(t *testing.T)
 		t.Fatal(err)
 	}
 }
+
+func TestTheLeadSettlesThoughMostLinksAreCutOneWay(t *testing.T) {
+	known.SlowBug(t, "seeds-7", "the lead keeps moving")
+	if _, err := runZonedSeed(1509000556, nil); err != nil {
+		t.Fatal(err)
+	}
+}
