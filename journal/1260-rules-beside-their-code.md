@@ -22,4 +22,4 @@ We expected to move much more. Most files of package `protocol` already began wi
 ## What it costs
 
 No single page now lists every timeout, and the walks through a write and a watch name a dozen functions where they named over a hundred. `git log -p -- docs/design` has the old pages.
-test/house checks that each function and file which the new ones name exists.
+test/house checks that each function and file which the new ones name exists. `TestEveryFunctionThatTheDesignNamesExists` does so in place of `TestEveryFunctionThatAWalkThroughTheCodeNamesExists`, and a second reader agreed.
