@@ -156,6 +156,7 @@ func TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame(t *testing.T) 
 		l.Bucket.Intercept(func(verb, name string) error {
 			if verb == "get" && name != objname.Head {
 				<-ctx.Done()
+				time.Sleep(time.Nanosecond) // A real request ends with its own context, which ends just after ctx.
 			}
 			return ctx.Err()
 		})
