@@ -48,3 +48,14 @@ It passed: 12,242 tests in 1,766 s. The turns ended after 563, 766 and 1,766 s. 
 Kubernetes' storage suites took 170 s, where they had taken 350 to 390 s in the run that failed. The costs were left as they were, so that the next run is packed as this one was.
 
 The README's command passed in 211 s on four cores that other programs also used, with its builds cached. It took 662 core-seconds, so four quiet cores would need at least 166 s.
+
+## Two races in quick tests
+
+The second whole run in turns, on b1e5978b, took 1,860 s and failed one test. We then ran the 3,261 quickest unit tests 18 times each, 48 at once, and 352 slower ones at least five times. That found one more.
+
+| test | cause | failures under contention, before | after |
+|---|---|---|---|
+| `TestTheKernelIsToldToGiveUpOnAClientThatAcknowledgesNothing` | It read a descriptor that the loop closes when it adopts the socket. | 214 of 3,200 | 0 of 3,200 |
+| `TestACheckWhoseCallerRunsOutOfTimeAfterTheListingSaysTheSame` | Its fake bucket woke with the caller's context, just before the request's own had ended. | 133 of 1,920 | 0 of 1,920 |
+
+Both faults were the tests' own, and their assertions are unchanged. A round of the quick tests takes 30 s, so repeating them finds such races far more cheaply than whole runs do.
