@@ -36,6 +36,9 @@ const format11 = "13136ef0"
 // v040 is the commit of that release, the last with bucket format 11 and log 4. It gave them optional fields.
 const v040 = "89b83890"
 
+// v050 is the commit of that release, which brought bucket format 12, log 5 and checkpoints.
+const v050 = "7e9f140d"
+
 var quickBucket = []string{"--latency", "1ms..5ms"}
 
 // A fixture is a cluster's directory, as an earlier build left it.
@@ -67,6 +70,11 @@ var fixtures = []fixture{
 	{name: "v0.4.0-imported", commit: v040, nodes: 3, crashed: true, imported: true},
 	{name: "v0.4.0-backlog", commit: v040, nodes: 3, crashed: true, backlog: true, backedUp: true},
 	{name: "v0.4.0-encrypted-backlog", commit: v040, nodes: 3, crashed: true, encrypted: true, backlog: true, backedUp: true},
+	{name: "v0.5.0-stopped", commit: v050, nodes: 3, backedUp: true},
+	{name: "v0.5.0-crashed-alone", commit: v050, nodes: 1, crashed: true},
+	{name: "v0.5.0-imported", commit: v050, nodes: 3, crashed: true, imported: true},
+	{name: "v0.5.0-backlog", commit: v050, nodes: 3, crashed: true, backlog: true, backedUp: true},
+	{name: "v0.5.0-encrypted-backlog", commit: v050, nodes: 3, crashed: true, encrypted: true, backlog: true, backedUp: true},
 }
 
 const (
