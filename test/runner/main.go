@@ -14,10 +14,13 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 const (
@@ -32,9 +35,15 @@ const (
 var (
 	only = flag.String("run", "", "run only the tests for which `regexp` matches \"PACKAGE NAME\", such as \"test/faults TestKilledNode\"")
 	load = flag.Float64("load", 0.6, "the share of the cores that tests which go by the clock may use on average; the rest is for their bursts")
+	// -starve finds the bugs that only a busy machine shows. It is off because it also fails tests that merely run out of time.
+	// Use it after a change to starts, stops or takeovers. See journal/1290-a-failure-keeps-its-evidence.md.
+	starve = flag.Bool("starve", false, "overbook the cores, and give the tests the real disk instead of one in memory")
 )
 
 var began = time.Now()
+
+// evidenceDir has what the tests that fail in this run leave: their output, their nodes' logs and their records. No run deletes it.
+var evidenceDir = "bin/failed/" + began.Format("2006-01-02T15.04.05.000")
 
 func main() {
 	log.SetFlags(0)
@@ -76,14 +85,22 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.Remove(mountPoint)
-	pools, err := newPools(*load, mountPoint)
+	pools, err := newPools(*load, min(*load, quietLoad), mountPoint)
+	if *starve {
+		pools, err = newPools(starvedLoad, starvedLoad, "")
+	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(workDir), os.MkdirAll(binariesDir, 0o755)); err != nil {
+	evidence, err := filepath.Abs(evidenceDir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(workDir), os.MkdirAll(binariesDir, 0o755), os.MkdirAll(evidence, 0o755), os.Setenv(clustertest.EvidenceVariable, evidence)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(binariesDir)
+	defer os.Remove(evidence) // if it is empty
 
 	var running sync.WaitGroup
 	defer running.Wait()

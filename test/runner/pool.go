@@ -35,7 +35,9 @@ const (
 	jobsPerCoreMax = 8
 	// quietLoad is -load for the quiet pool, whose bursts must never have to wait.
 	quietLoad = 0.3
-	// confinedLoad is the same for the confined pool's cores.
+	// starvedLoad is -load for both under -starve.
+	starvedLoad = 2
+	// confinedLoad is -load for the confined pool's cores.
 	confinedLoad = 0.75
 	// onlineNice puts the online pool after all but the idle one.
 	onlineNice = 10
@@ -62,8 +64,8 @@ type pools struct {
 	online *pool
 }
 
-// newPools returns pools whose jobs have their disks at mountPoint.
-func newPools(load float64, mountPoint string) (*pools, error) {
+// newPools returns pools whose jobs have their disks in memory, at mountPoint. If that is empty, they use the machine's disk.
+func newPools(load, quietLoad float64, mountPoint string) (*pools, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -90,7 +92,7 @@ func newPools(load float64, mountPoint string) (*pools, error) {
 	return &pools{
 		idle:     &pool{"idle", 2 * cores, mebibytes / 3, append(nice(19), "chrt", "--idle", "0"), nil},
 		shared:   &pool{"shared", load * cores, mebibytes * 3 / 4, isolated(all), all},
-		quiet:    &pool{"quiet", min(load, quietLoad) * cores, mebibytes * 3 / 4, isolated(all), all},
+		quiet:    &pool{"quiet", quietLoad * cores, mebibytes * 3 / 4, isolated(all), all},
 		confined: &pool{"confined", confinedLoad * float64(len(half)), mebibytes / 3, isolated(half), nil},
 		online:   &pool{"online", 1, mebibytes / 8, nice(onlineNice), nil},
 	}, nil

@@ -6,19 +6,23 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
+
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 const (
 	slowestShown = 20
-	linesShown   = 30 // of a failure's output
-	// linesRepeated are shown again at the end, which may be all that is kept of a run.
-	linesRepeated = 10
-	columnsShown  = 400
+	// A failure's output is shown as it happens, up to linesShown. Its own words are shown again at the end, which may be
+	// all that is kept of a run, up to linesRepeated.
+	linesShown    = 1000
+	linesRepeated = 200
+	columnsShown  = 4000
 )
 
 var errFailed = errors.New("a test failed")
@@ -55,8 +59,7 @@ func (r *report) add(j *job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.jobs = append(r.jobs, j)
-	var failed []string
-	var symptom string // the first
+	var failed string
 	for i := range j.verdicts {
 		v := &j.verdicts[i]
 		skip := fmt.Sprintf("%s %s %s: %s", j.stage, j.pkg, v.test, v.output)
@@ -64,23 +67,40 @@ func (r *report) add(j *job) {
 			v.action, v.output = "fail", fmt.Sprintf("it was skipped, for a reason that %s does not expect:\n%s", skipsFile, v.output)
 		}
 		if v.action == "fail" {
-			failed = append(failed, v.test)
-			symptom = cmp.Or(symptom, excerpt(v.output, linesRepeated))
+			failed += fmt.Sprintf("FAIL %s %s\n%s", j.pkg, v.test, excerpt(notOwnWords.ReplaceAllString(v.output, ""), linesRepeated))
 			say("FAIL %s %s %s\n%s", j.stage, j.pkg, v.test, excerpt(v.output, linesShown))
 		}
 	}
-	if failed != nil {
-		r.failures = append(r.failures, fmt.Sprintf("FAIL %s %s\n%s     log:    %s\n     repeat: .ci/run -run '^%s %s$' %s\n",
-			j.pkg, strings.Join(failed, ", "), symptom, j.log(), j.pkg, j.name, j.stage))
+	if failed == "" {
+		return
 	}
+	kept, err := r.keep(j)
+	if err != nil {
+		kept = fmt.Sprintf("%s, which could not be kept: %v", j.log(), err)
+	}
+	r.failures = append(r.failures, fmt.Sprintf("%s     log:    %s\n     repeat: .ci/run -run '^%s %s$' %s\n", failed, kept, j.pkg, j.name, j.stage))
 }
 
-// excerpt returns the beginnings of an output's first lines.
-func excerpt(output string, lines int) (text string) {
-	for line := range strings.Lines(output) {
-		if lines--; lines >= 0 {
-			text += fmt.Sprintf("%.*s\n", columnsShown, strings.TrimSuffix(line, "\n"))
-		}
+// keep puts a job's log among the evidence, where the next run leaves it.
+func (r *report) keep(j *job) (kept string, err error) {
+	kept = filepath.Join(evidenceDir, j.stage, j.pkg, j.name+".log")
+	if err := os.MkdirAll(filepath.Dir(kept), 0o755); err != nil {
+		return "", err
+	}
+	return kept, os.Link(j.log(), kept)
+}
+
+// notOwnWords matches the lines that a test quotes from a log, and those of packages that have passed.
+var notOwnWords = regexp.MustCompile(`(?m)^( *\S+ \S+\.log ends:| *` + regexp.QuoteMeta(clustertest.Quote) + `.*|(ok|\?) +\t.*)\n`)
+
+// excerpt returns an output, without its middle if it has over so many lines.
+func excerpt(output string, most int) (text string) {
+	lines := slices.Collect(strings.Lines(output))
+	if over := len(lines) - most; over > 0 {
+		lines = slices.Replace(lines, most/2, most/2+over, fmt.Sprintf("[%d lines are only in the log]", over))
+	}
+	for _, line := range lines {
+		text += fmt.Sprintf("%.*s\n", columnsShown, strings.TrimSuffix(line, "\n"))
 	}
 	return text
 }
@@ -128,8 +148,8 @@ func (r *report) conclude() error {
 	if err := errors.Join(table.Flush(), writeLines(workDir+"/results", results), writeLines(workDir+"/times", times)); err != nil {
 		return err
 	}
-	fmt.Printf("\n%s", strings.Join(r.failures, ""))
 	say("%s has the logs, every verdict and every job's time", workDir)
+	fmt.Printf("\n%s", strings.Join(r.failures, ""))
 	fmt.Println(total)
 	if total["fail"] > 0 {
 		return errFailed

@@ -24,7 +24,11 @@ func TestListensToo(t *testing.T) { listen(t) }
 func TestHasItsEnvironment(t *testing.T) { if os.Getenv("SAMPLE") != "given" { t.Fail() } }
 func TestIsExcused(t *testing.T) { t.Skip("a good reason") }
 
-func TestBadlyFails(t *testing.T) { t.Run("inside", func(t *testing.T) { t.Error("the symptom") }) }
+func TestBadlyFails(t *testing.T) { t.Run("inside", func(t *testing.T) {
+	for range 50 { t.Log("a step") }
+	t.Error("the symptom")
+	t.Log("n0.log ends:\n| a line of a node")
+}) }
 func TestBadlySkips(t *testing.T) { t.Run("inside", func(t *testing.T) { t.Skip("a busy machine") }) }
 func TestBadlyVanishes(t *testing.T) { syscall.Exit(0) }
 func TestBadlyDies(t *testing.T) { syscall.Kill(os.Getpid(), syscall.SIGKILL) }
@@ -53,10 +57,12 @@ func TestOnlyAVerdictOrAnExpectedSkipPasses(t *testing.T) {
 	}{
 		"all": {table: tests, prints: []string{
 			"the symptom", "a busy machine", "without a verdict", "FAIL . TestBadlyDies",
-			"the symptom\n     log:    bin/ci/logs/tests/TestBadlyFails.log\n     repeat: .ci/run -run '^. TestBadlyFails$' tests\n",
+			"| a line of a node", "the symptom\nFAIL . TestBadlyFails\n     log:    bin/failed/",
+			"/tests/TestBadlyFails.log\n     repeat: .ci/run -run '^. TestBadlyFails$' tests\n",
 			"\n4 passed, 5 failed, 1 skipped\n"}},
 		"some tests":        {table: tests, args: []string{"-run", "Test[^B]"}, passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
 		"a pattern to skip": {table: "tests shared each SAMPLE=given go test -skip Badly .\n", passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
+		"starved":           {table: tests, args: []string{"-starve", "-run", "Test[^B]"}, passes: true, prints: []string{"\n3 passed, 0 failed, 1 skipped\n"}},
 		"a stage":           {table: tests + "other idle whole true\n", args: []string{"other"}, passes: true, prints: []string{"\n1 passed, 0 failed, 0 skipped\n"}},
 		"pools that take turns": {passes: true, prints: []string{"\n5 passed, 0 failed, 0 skipped\n"}, table: `tests shared whole rm quiet
 calm quiet whole rm idle confined online && sleep 0.2 && touch quiet
@@ -83,5 +89,8 @@ three online whole sleep 0.2 && touch online
 				}
 			}
 		})
+	}
+	if kept, _ := filepath.Glob(filepath.Join(dir, "bin/failed/*/tests/TestBadlyFails.log")); len(kept) != 1 {
+		t.Errorf("the other runs have left %q of a failure's log", kept)
 	}
 }

@@ -3,9 +3,7 @@ package clustertest
 
 import (
 	"context"
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,8 +17,6 @@ import (
 // more than anything should take, so that a slow machine fails no test.
 const Patience = 2 * time.Minute
 
-const logLinesShown = 40
-
 // SkipIfShort keeps a test that starts processes out of `go test -short`.
 func SkipIfShort(t testing.TB) {
 	t.Helper()
@@ -30,7 +26,7 @@ func SkipIfShort(t testing.TB) {
 }
 
 // Start starts a cluster that ends with the test, which it skips under -short. A node's panic,
-// data race or unexpected exit fails the test. A failed test shows the logs, and keeps them.
+// data race or unexpected exit fails the test. A failed test keeps the logs, which then end with the nodes' stacks.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	SkipIfShort(t)
@@ -43,11 +39,7 @@ func StartEvenIfShort(t testing.TB, config cluster.Config) *cluster.Cluster {
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			showLogs(t, filepath.Join(config.Dir, "logs"))
-		}
-	})
+	KeepLogsIfFailed(t, filepath.Join(config.Dir, "logs"))
 	if config.Binary == "" {
 		var err error
 		if config.Binary, err = cluster.Build(); err != nil {
@@ -59,6 +51,9 @@ func StartEvenIfShort(t testing.TB, config cluster.Config) *cluster.Cluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		if t.Failed() {
+			c.DumpStacks()
+		}
 		if err := c.Close(); err != nil {
 			t.Error(err)
 		}
@@ -82,22 +77,4 @@ func Client(t testing.TB, endpoints ...string) *clientv3.Client {
 	}
 	t.Cleanup(func() { client.Close() })
 	return client
-}
-
-func showLogs(t testing.TB, dir string) {
-	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
-	for _, path := range logs {
-		log, _ := os.ReadFile(path)
-		lines := strings.SplitAfter(string(log), "\n")
-		t.Logf("%s ends:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logLinesShown):], ""))
-	}
-	kept, err := os.MkdirTemp("", "cairn-logs-")
-	if err == nil {
-		err = os.CopyFS(kept, os.DirFS(dir))
-	}
-	if err != nil {
-		t.Log("could not keep the logs:", err)
-		return
-	}
-	t.Log("the whole logs are in", kept)
 }

@@ -16,9 +16,6 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// logTailBytes of each process's output are shown if its test fails.
-const logTailBytes = 6 << 10
-
 // A Process is a program that runs beside a test, and is killed when that ends.
 type Process struct {
 	t      *testing.T
@@ -29,7 +26,9 @@ type Process struct {
 
 // StartProcess starts a program.
 func StartProcess(t *testing.T, binary string, args ...string) *Process {
-	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	dir := t.TempDir()
+	clustertest.KeepLogsIfFailed(t, dir)
+	log, err := os.Create(filepath.Join(dir, filepath.Base(binary)+".log"))
 	require.NoError(t, err)
 	defer log.Close()
 	p := &Process{t: t, cmd: exec.Command(binary, args...), log: log.Name(), exited: make(chan struct{})}
@@ -40,12 +39,7 @@ func StartProcess(t *testing.T, binary string, args ...string) *Process {
 		p.cmd.Wait()
 		close(p.exited)
 	}()
-	t.Cleanup(func() {
-		if p.Kill(); t.Failed() {
-			said := p.Log()
-			t.Logf("%s ended with:\n%s", filepath.Base(binary), said[max(0, len(said)-logTailBytes):])
-		}
-	})
+	t.Cleanup(p.Kill)
 	return p
 }
 
