@@ -117,6 +117,10 @@ func (b *Backup) list(ctx context.Context, prefix string) (objects []bucket.Obje
 	return objects, err
 }
 
+func (b *Backup) loadReplacements(ctx context.Context) error {
+	return b.data.Retry(ctx, func() error { return b.bucket.load(ctx) })
+}
+
 // checkMarker fails if that copy of the marker is missing or damaged.
 func (b *Backup) checkMarker(ctx context.Context, name string) error {
 	data, err := b.get(ctx, name)
@@ -191,38 +195,54 @@ func finishedName(s head.Snapshot) string {
 	return fmt.Sprintf("%s%016d.e%d.%d", finishedPrefix, s.At.Index, s.Epoch, s.Serial)
 }
 
+// finishedAt returns the entry of the snapshot that an object under finishedPrefix describes.
+func finishedAt(name string) (index entry.Index, ok bool) {
+	_, err := fmt.Sscanf(name, finishedPrefix+"%d.", &index)
+	return index, err == nil
+}
+
+// describe reads objects under finishedPrefix.
+func (b *Backup) describe(ctx context.Context, finished []bucket.Object) (bases []base, spoiled []archive.Listed, _ error) {
+	read, corrupt := make([]base, len(finished)), make([]bool, len(finished))
+	err := each(ctx, len(finished), func(ctx context.Context, i int) error {
+		data, err := b.get(ctx, finished[i].Name)
+		if err == nil {
+			read[i], err = head.DecodeFromBackup[head.Snapshot](data)
+		}
+		if corrupt[i] = errors.Is(err, codec.ErrCorrupt); corrupt[i] || errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+	for i, s := range read {
+		if s.Cluster == b.Cluster {
+			bases = append(bases, s)
+		} else if index, ok := finishedAt(finished[i].Name); ok && corrupt[i] {
+			spoiled = append(spoiled, archive.Listed{Object: finished[i], Last: index})
+		}
+	}
+	return bases, spoiled, err
+}
+
 // survey lists the backup. A copier may be at work, so it reads what was claimed before what is there, and what has expired after.
 func (b *Backup) survey(ctx context.Context) (c catalog, err error) {
 	if c.claims, err = b.claims(ctx); err != nil {
 		return c, err
 	}
-	if err := b.data.Retry(ctx, func() error { return b.bucket.load(ctx) }); err != nil {
+	if err := b.loadReplacements(ctx); err != nil {
 		return c, err
 	}
 	finished, err := b.list(ctx, finishedPrefix)
 	if err != nil {
 		return c, err
 	}
-	bases, spoiled := make([]base, len(finished)), make([]bool, len(finished))
-	if err := each(ctx, len(finished), func(ctx context.Context, i int) error {
-		data, err := b.get(ctx, finished[i].Name)
-		if bases[i].finished = finished[i].Modified; err == nil {
-			bases[i].Snapshot, err = head.DecodeFromBackup[head.Snapshot](data)
-		}
-		if spoiled[i] = errors.Is(err, codec.ErrCorrupt); spoiled[i] || errors.Is(err, bucket.ErrNotFound) {
-			return nil
-		}
-		return err
-	}); err != nil {
+	bases, spoiled, err := b.describe(ctx, finished)
+	if err != nil {
 		return c, err
 	}
-	for i, s := range bases {
-		var index entry.Index
-		if s.Cluster == b.Cluster {
-			c.addBase(s)
-		} else if _, err := fmt.Sscanf(finished[i].Name, finishedPrefix+"%d.", &index); err == nil && spoiled[i] {
-			c.spoiled = append(c.spoiled, archive.Listed{Object: finished[i], Last: index})
-		}
+	c.spoiled = spoiled
+	for _, s := range bases {
+		c.addBase(s)
 	}
 	chunks, err := b.data.ListChunks(ctx, b.Cluster)
 	if err != nil {

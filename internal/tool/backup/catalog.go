@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -12,20 +11,9 @@ import (
 )
 
 // A base is a state from which chunks can be replayed: a whole snapshot or, if its Index is 0, the empty state.
-type base struct {
-	head.Snapshot
-	finished time.Time // when its copy was whole, by the target's clock
-}
+type base = head.Snapshot
 
-var origin = base{Snapshot: head.Snapshot{At: entry.Origin}}
-
-// snapshotsOf takes the empty state for a snapshot that shares nothing.
-func snapshotsOf(bases []base) (snapshots []head.Snapshot) {
-	for _, b := range bases {
-		snapshots = append(snapshots, b.Snapshot)
-	}
-	return snapshots
-}
+var origin = base{At: entry.Origin}
 
 // A catalog is what a backup holds. The lists are in the order of history.
 type catalog struct {

@@ -61,7 +61,7 @@ func snapshotPieces(bases []base) (pieces []piece) {
 				continue
 			}
 			places[name] = len(pieces)
-			pieces = append(pieces, piece{name: name, last: b.At.Index, bytes: s.OwnWeight(), snapshot: &s, finished: s.Is(b.Snapshot)})
+			pieces = append(pieces, piece{name: name, last: b.At.Index, bytes: s.OwnWeight(), snapshot: &s, finished: s.Is(b)})
 		}
 	}
 	return pieces

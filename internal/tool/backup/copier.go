@@ -214,7 +214,7 @@ func (c *Copier) bestBase() head.Snapshot {
 	if c.head.Floor.Index > 0 {
 		return c.head.Snapshots[len(c.head.Snapshots)-1]
 	}
-	return origin.Snapshot
+	return origin
 }
 
 func (c *Copier) store(ctx context.Context, name string, data []byte) error {
@@ -310,7 +310,7 @@ func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
 func (c *Copier) secondCopy() (_ head.Snapshot, wanted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last := snapshotsOf(c.catalog.bases[max(len(c.catalog.bases)-basesMin, 0):])
+	last := c.catalog.bases[max(len(c.catalog.bases)-basesMin, 0):]
 	other, found := layers.OtherLine(c.head.Snapshots)
 	return other, found && len(last) == basesMin && !layers.HaveTwoCopies(last) && !other.Shares(last[0]) && other.At.Index > last[0].At.Index
 }
@@ -337,7 +337,7 @@ func (c *Copier) transferSnapshot(ctx context.Context, s head.Snapshot) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.catalog.addBase(base{s, c.now()})
+	c.catalog.addBase(s)
 	c.catalog.spoiled = slices.DeleteFunc(c.catalog.spoiled, func(l archive.Listed) bool { return l.Name == finishedName(s) })
 	for name, v := range verdicts {
 		c.verdicts[name] = v

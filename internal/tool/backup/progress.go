@@ -138,7 +138,7 @@ func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
 			return slices.ContainsFunc(objname.SnapshotObjects(layer), func(name string) bool { return !present[name] })
 		})
 		if partial {
-			c.spoiled = append(c.spoiled, archive.Listed{Object: bucket.Object{Name: finishedName(s.Snapshot)}, Last: s.At.Index})
+			c.spoiled = append(c.spoiled, archive.Listed{Object: bucket.Object{Name: finishedName(s)}, Last: s.At.Index})
 		}
 		return partial
 	})
@@ -175,7 +175,7 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 		same := func(other base) bool { return other.At == b.At }
 		gone := b != origin && slices.ContainsFunc(known.bases, same) && !slices.ContainsFunc(found.bases, same)
 		if gone && b.At.Index >= found.expired {
-			lost = append(lost, "one of the snapshot "+finishedName(b.Snapshot))
+			lost = append(lost, "one of the snapshot "+finishedName(b))
 		}
 		if gone {
 			dropped = append(dropped, b)

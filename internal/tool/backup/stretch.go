@@ -68,7 +68,7 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 		return (at.Revision == 0 || s.At.Revision <= at.Revision) && (at.Time.IsZero() || s.Wall <= at.Time.UnixMilli())
 	}
 	next := len(c.bases)
-	for next > 0 && !precedes(c.bases[next-1].Snapshot) {
+	for next > 0 && !precedes(c.bases[next-1]) {
 		next--
 	}
 	if end := next + basesAround; end <= len(c.bases) {
@@ -76,8 +76,8 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 		c.chunks = slices.DeleteFunc(c.chunks, func(l archive.Listed) bool { return l.After >= c.bases[end-1].At.Index })
 	}
 	first := max(0, next-basesAround)
-	if other, found := layers.OtherLine(snapshotsOf(c.bases[:next])); found { // those nearer may share a damaged layer
-		first = min(first, slices.Index(snapshotsOf(c.bases), other))
+	if other, found := layers.OtherLine(c.bases[:next]); found { // those nearer may share a damaged layer
+		first = min(first, slices.Index(c.bases, other))
 	}
 	c.bases = c.bases[first:]
 	all, damage, err := b.stretches(ctx, &c)
@@ -210,7 +210,7 @@ func (b *Backup) stretches(ctx context.Context, c *reading) (all []Stretch, dama
 		}
 		for ; len(bases) > 0 && bases[0].At.Index <= m.Tip.Index; bases = bases[1:] {
 			if bases[0] != origin {
-				m.Snapshots = append(m.Snapshots, bases[0].Snapshot)
+				m.Snapshots = append(m.Snapshots, bases[0])
 			}
 		}
 		manifests = append(manifests, m)
