@@ -15,7 +15,7 @@ type petition struct {
 // petitionLeader leaves time for two candidates first, since a winner would have to read the record of every node that had just petitioned.
 func (m *Machine) petitionLeader(v *leaderless) {
 	anotherHolds := m.head.Holder != m.Self && !m.head.Released
-	if m.now < max(v.since+m.commonSilence, v.petitionAt) || !anotherHolds || m.standsBy() && !m.earlierLeaderIsAlone() {
+	if m.now < max(v.since+m.commonSilence, v.petitionAt) || !anotherHolds || m.head.Earlier && !m.earlierLeaderIsAlone() {
 		return
 	}
 	first := v.petitionAt == 0

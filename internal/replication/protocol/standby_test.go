@@ -17,3 +17,17 @@ func TestOnlyANodeThatCouldLeadClaimsASideWhileItStandsBy(t *testing.T) {
 		}
 	}
 }
+
+// In an outage the head stands still, and a petition that is made then could never be withdrawn.
+func TestALeaderOfAnEarlierReleaseThatHasVotersIsNotPetitioned(t *testing.T) {
+	for _, earlier := range []bool{false, true} {
+		old := head.Member{Name: "old"}
+		m := &Machine{Config: Config{Self: head.Member{Name: "new"}}, now: time.Minute}
+		m.epoch = 1
+		m.head = head.Version{Head: head.Head{Epoch: 1, Holder: old, Voters: head.Voters{old, {Name: "older"}}, Lease: time.Second}, Earlier: earlier}
+		m.peers = []*peer{{name: "newer", stance: LeaderStatus{Epoch: 1, Lost: true}, stanceUntil: time.Hour}}
+		if m.petitionLeader(&leaderless{}); (m.record.Against != 0) == earlier {
+			t.Errorf("earlier: %t, and it petitions against epoch %d", earlier, m.record.Against)
+		}
+	}
+}
