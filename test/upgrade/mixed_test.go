@@ -144,9 +144,7 @@ func standByAndTakeOver(t *testing.T, c *cluster.Cluster, thisBuild string) {
 	restart := func(n *cluster.Node, binary string) {
 		t.Helper()
 		must(t, n.Stop(ctx))
-		if n.Binary = binary; binary == release {
-			must(t, n.WipeDisk())
-		}
+		n.Binary = binary
 		must(t, n.Start())
 	}
 	awaitStandby := func(n *cluster.Node) {
@@ -197,4 +195,43 @@ func standByAndTakeOver(t *testing.T, c *cluster.Cluster, thisBuild string) {
 	must(t, leader.Start())
 	must(t, c.AwaitReady(ctx))
 	requireKept(leader)
+}
+
+// The last writes are only on the disks, and two of those have been opened by this build.
+func TestTheWayBackKeepsWhatWasConfirmedBeforeACrash(t *testing.T) {
+	withEachRelease(t, 3, func(t *testing.T, c *cluster.Cluster, thisBuild string) {
+		ctx, requireKept := clustertest.Context(t), keepWriting(t, c)
+		leader, err := c.Leader(ctx)
+		must(t, err)
+		upgraded, release := []*cluster.Node{leader, c.Others(leader)[0]}, leader.Binary
+		_, err = clustertest.Client(t, leader.ClientAddress).Put(ctx, "last", "")
+		must(t, err)
+		for _, n := range c.Nodes() {
+			n.Kill()
+		}
+		for _, n := range upgraded {
+			n.Binary = thisBuild
+		}
+		for _, n := range c.Nodes() {
+			must(t, n.Start())
+		}
+		for _, n := range upgraded {
+			must(t, cluster.Await(ctx, "it names the cause", func(ctx context.Context) error {
+				if _, err := n.Get(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), "run the earlier release") {
+					return fmt.Errorf("it says %v", err)
+				}
+				return nil
+			}))
+		}
+		for _, n := range upgraded {
+			n.Kill()
+			n.Binary = release
+			must(t, n.Start())
+		}
+		must(t, c.AwaitReady(ctx))
+		if got, err := clustertest.Client(t, leader.ClientAddress).Get(ctx, "last"); err != nil || got.Count != 1 {
+			t.Errorf("got %v, %v", got, err)
+		}
+		requireKept(leader)
+	})
 }

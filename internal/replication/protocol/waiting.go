@@ -51,6 +51,9 @@ func (m *Machine) waitingFor() string {
 	})
 	hearsAnother := slices.ContainsFunc(m.head.Voters, func(v head.Member) bool { return v.Name != m.Self.Name && !silent.Names(v.Name) })
 	switch {
+	case len(silent) > 0 && m.head.Earlier:
+		return "voters " + silent.String() + ", which are down or run the earlier release, whose nodes this one cannot hear. " +
+			"Run the same release on every voter, either one, and keep their data directories; see docs/operate/upgrade.md"
 	case len(silent) > 0 && !hearsAnother && !m.head.Released && m.now < m.headSince+m.head.Lease:
 		// The holder may yet renew, which would show that the others are well.
 		return "voters " + silent.String() + ", which this node does not hear: they may be down, or its --peer-advertise may be wrong"

@@ -117,3 +117,39 @@ func TestABatchReadsBackWhicheverOfItsEntriesCameInParcels(t *testing.T) {
 		t.Errorf("a parcel was not used: %v", err)
 	}
 }
+
+func TestALogKeepsItsEarlierVersionUntilItIsGivenANewEntry(t *testing.T) {
+	old := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{})
+	next := entry.Next(old.Position, 2, entry.Stamp{}, entry.Body{})
+	for name, c := range map[string]struct {
+		use   func(*Log) error
+		keeps bool
+	}{
+		"prepared":              {(*Log).Prepare, true},
+		"emptied":               {func(l *Log) error { return l.Replace(next.Position, nil) }, true},
+		"written afresh":        {func(l *Log) error { return l.Replace(entry.Origin, []*entry.Entry{old}) }, true},
+		"appended to":           {func(l *Log) error { return l.Append([]*entry.Entry{next}) }, false},
+		"replaced by a new one": {func(l *Log) error { return l.Replace(old.Position, []*entry.Entry{next}) }, false},
+	} {
+		dir, o := t.TempDir(), Options{Cluster: 1, Incarnation: 1, SegmentBytes: 4 * blockBytes}
+		l, _, err := Open(OS, dir, o)
+		if err == nil {
+			err = l.Append([]*entry.Entry{old})
+			l.earlier = true
+			err = errors.Join(err, l.Close())
+		}
+		if err == nil {
+			l, _, err = Open(OS, dir, o)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []func(*Log) error{c.use, (*Log).Close} {
+			err := step(l)
+			file, _ := os.ReadFile(filepath.Join(dir, manifestName))
+			if stored := file[len(magic)]; err != nil || (stored == oldestVersion) != c.keeps {
+				t.Errorf("once it is %s it has version %d: %v", name, stored, err)
+			}
+		}
+	}
+}

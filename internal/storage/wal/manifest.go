@@ -13,10 +13,9 @@ import (
 const (
 	magic   = "cairnwal"
 	version = 5
-	// oldestVersion has the same files. Its entries lack what later ones may hold.
+	// oldestVersion has the same files. Its entries lack what later ones may hold. A log keeps that version
+	// until it is given a new entry, so the release that wrote it can run on it again if an upgrade is given up.
 	oldestVersion = 4
-	// encryptedVersion adds the directory's key, under which the batches' payloads are.
-	encryptedVersion = version + codec.Encrypted
 
 	incarnationsMax = 1024
 )
@@ -34,6 +33,7 @@ type manifest struct {
 	witnesses    uint64              // the number of their file
 	segments     []*segment          // in the order of writing: full ones, the current one, spares
 	wrappedKey   []byte              // see key.go
+	earlier      bool                // it is of oldestVersion
 }
 
 // A segment is one use of one file, whose size never changes.
@@ -52,9 +52,13 @@ type segment struct {
 func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.file, segmentSuffix) }
 
 func (m *manifest) encode() []byte {
-	b := binary.AppendUvarint([]byte(magic), version)
+	v := uint64(version)
+	if m.earlier {
+		v = oldestVersion
+	}
+	b := binary.AppendUvarint([]byte(magic), v)
 	if m.wrappedKey != nil {
-		b = codec.AppendBytes(binary.AppendUvarint([]byte(magic), encryptedVersion), m.wrappedKey)
+		b = codec.AppendBytes(binary.AppendUvarint([]byte(magic), v+codec.Encrypted), m.wrappedKey)
 	}
 	b = codec.AppendBytes(b, m.node)
 	b = entry.AppendPosition(b, m.base)
@@ -95,12 +99,13 @@ func decodeManifest(file []byte) (manifest, error) {
 		r.Fail("not a log's manifest")
 	}
 	var wrappedKey []byte
-	if v := r.Uvarint(); isReadable(v - codec.Encrypted) {
-		wrappedKey = r.Bytes()
+	v := r.Uvarint()
+	if isReadable(v - codec.Encrypted) {
+		v, wrappedKey = v-codec.Encrypted, r.Bytes()
 	} else if r.Err() == nil && !isReadable(v) {
 		return manifest{}, fmt.Errorf("%w %d: this build reads %d to %d. %s", codec.ErrUnknownVersion, v, oldestVersion, version, codec.Migration)
 	}
-	m := manifest{wrappedKey: wrappedKey, node: string(r.Bytes()), base: entry.ReadPosition(&r)}
+	m := manifest{earlier: v == oldestVersion, wrappedKey: wrappedKey, node: string(r.Bytes()), base: entry.ReadPosition(&r)}
 	m.cluster, m.first, m.next, m.counter, m.witnesses = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	for range r.Count() {
 		m.incarnations = append(m.incarnations, entry.Incarnation(r.Uint64()))
