@@ -19,6 +19,7 @@ type Set struct {
 	prefixes []prefix
 	users    map[string]int
 	due      int64
+	reserves int
 }
 
 // A prefix is all that a write needs of most limits. A hundred of these stay in the cache, and the limits would not.
@@ -58,6 +59,9 @@ func newSet(limits []Limit) *Set {
 		if l.IsUser {
 			s.users[l.Name] = i
 			continue
+		}
+		if l.Bounds[Reserve].Amount != 0 {
+			s.reserves++
 		}
 		if i == 0 {
 			s.shared = l.Name
@@ -113,6 +117,21 @@ func (s *Set) Covering(key []byte) iter.Seq[int] {
 		for i := s.innermost(key); i >= 0 && yield(i); i = int(s.prefixes[i].outer) {
 		}
 	}
+}
+
+// Reserves returns how many prefixes have a reserve.
+func (s *Set) Reserves() int { return s.reserves }
+
+// InnermostReserve returns the place of key's longest prefix that has a reserve, or -1.
+func (s *Set) InnermostReserve(key []byte) int {
+	if s != nil {
+		for place := range s.Covering(key) {
+			if s.limits[place].Bounds[Reserve].Amount != 0 {
+				return place
+			}
+		}
+	}
+	return -1
 }
 
 func (s *Set) innermost(key []byte) int {

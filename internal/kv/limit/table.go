@@ -196,15 +196,16 @@ func (t *Table) firstPassed(changes []entry.KeyValue, growth func(place int) Use
 	return 0
 }
 
-// IsReserved reports whether key is under a prefix that holds no more than has been reserved for it.
-func (t *Table) IsReserved(key []byte) bool {
-	if t == nil {
-		return false
-	}
-	for place := range t.set.Covering(key) {
-		if l := &t.set.limits[place]; l.Uncounted == "" && l.Bounds[Reserve].Amount >= max(t.Use(place).Bytes, 1) {
-			return true
+// WithinReserves yields the use of each prefix of key that holds no more than has been reserved for it.
+func (t *Table) WithinReserves(key []byte) iter.Seq[Use] {
+	return func(yield func(Use) bool) {
+		if t == nil {
+			return
+		}
+		for place := range t.set.Covering(key) {
+			if l, use := &t.set.limits[place], t.Use(place); l.Uncounted == "" && l.Bounds[Reserve].Amount >= max(use.Bytes, 1) && !yield(use) {
+				return
+			}
 		}
 	}
-	return false
 }

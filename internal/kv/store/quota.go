@@ -21,7 +21,7 @@ const (
 // A Quota bounds the live data. A zero field sets no bound.
 //
 // A store that has reached it is full, and refuses whatever would add to the bound that it has reached,
-// but for its reserve: see limits.go.
+// but for its reserve: see reserve.go.
 // The write that fills it is let in whole, unless it is as large as the quota by
 // itself. So being full is a fact about the state: it needs no entry to raise or
 // clear it, and every node can tell.
@@ -41,6 +41,8 @@ type Quota struct {
 
 // A usage is the amounts that a Quota bounds.
 type usage struct{ bytes, memory int64 }
+
+func (u usage) plus(v usage) usage { return usage{u.bytes + v.bytes, u.memory + v.memory} }
 
 func (s *State) usage() usage {
 	u := usage{s.bytes, s.memory + int64(s.leases.byExpiry.len())*leaseOverheadBytes}
@@ -96,7 +98,7 @@ func (q Quota) Full(s *State) bool { return q.Used(s) >= 1 }
 // accepted and makes these changes.
 func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	if kind == KindGrant {
-		return !q.Full(s)
+		return !q.DiskFull && share(s.usage().memory+leaseOverheadBytes, q.MemoryBytes) < commonMemory
 	}
 	var written usage
 	for i := range changes {
@@ -105,11 +107,15 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 			written.memory += memoryBytes(&changes[i])
 		}
 	}
-	if q.DiskFull {
+	switch {
+	case q.DiskFull:
 		return written == usage{}
+	case q.hasRoom(s.usage(), written): // which is at least the growth, and takes no lookup
+		return true
+	case q.Full(s):
+		return q.fullStoreAdmits(s, changes)
 	}
-	// What is written is at least the growth, and takes no lookup.
-	return q.hasRoom(s.usage(), written) || q.hasRoom(s.usage(), s.growth(changes))
+	return q.hasRoom(s.usage(), s.growth(changes))
 }
 
 // admitsUsers reports whether s has room for more users, roles or permissions. They may go a quarter
@@ -144,8 +150,7 @@ func (q Quota) hasRoom(used, more usage) bool {
 // growth returns what changes would add to s.
 func (s *State) growth(changes []entry.KeyValue) (u usage) {
 	for old, current := range s.netChanges(changes) {
-		more := growthOf(old, current)
-		u = usage{u.bytes + more.bytes, u.memory + more.memory}
+		u = u.plus(growthOf(old, current))
 	}
 	return u
 }

@@ -1,0 +1,67 @@
+package store
+
+import "github.com/cairn-kv/cairn/internal/format/entry"
+
+// A full store has a reserve beyond its quota: for key leases, for the places in locks and elections, and for the prefixes
+// that an operator has reserved room for. Each part has its own bound, and room that a write frees in one part pays for
+// nothing in another. Otherwise a key could be put in the reserve and moved out, again and again.
+const (
+	// All places together may hold one part in placesShare of Quota.Bytes, or placesBytesMin if that is more.
+	placesShare    = 16
+	placesBytesMin = 1 << 20
+	// placeBytesMax bounds the key and value of one that counts as a place.
+	placeBytesMax = 4 << 10
+)
+
+// These are shares of Quota.MemoryBytes. Together they leave room for admitsUsers.
+const (
+	// Anybody's leases and places may take the memory to commonMemory, and reserved prefixes to reservedMemory.
+	commonMemory   = 1 + 1.0/8
+	reservedMemory = commonMemory + 1.0/16
+	// ownMemory is divided equally among the reserved prefixes. One that is within its part is not held to reservedMemory.
+	ownMemory = 1.0 / 32
+)
+
+// A part is the keys that can draw on the same reserves.
+type part struct {
+	prefix  int // see limit.Set.InnermostReserve
+	isPlace bool
+}
+
+// fullStoreAdmits reports whether each part that changes add to has room for that.
+func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
+	growth, keys := map[part]usage{}, map[part][]byte{}
+	used, limits, places := s.usage(), s.limits, s.places
+	memory := used.memory
+	add := func(kv *entry.KeyValue, more usage) {
+		if kv != nil {
+			p := part{s.limits.Set().InnermostReserve(kv.Key), placeBytes(kv) > 0}
+			growth[p], keys[p], memory = growth[p].plus(more), kv.Key, memory+more.memory
+		}
+	}
+	for old, current := range s.netChanges(changes) {
+		add(old, growthOf(old, nil))
+		add(current, growthOf(nil, current))
+		limits, places = limits.Changed(old, current), places+placeBytes(current)-placeBytes(old)
+	}
+	for p, more := range growth {
+		memoryWithin := func(most float64) bool { return more.memory <= 0 || share(memory, q.MemoryBytes) < most }
+		fits := q.hasRoom(used, more) || p.isPlace && places <= max(q.Bytes/placesShare, placesBytesMin) && memoryWithin(commonMemory)
+		for use := range limits.WithinReserves(keys[p]) {
+			own := 2*use.Bytes + use.Keys*(keyOverheadBytes+attachmentOverheadBytes) // as if each key had a lease, and so a copy
+			fits = fits || memoryWithin(reservedMemory) || share(own, q.MemoryBytes) <= ownMemory/float64(limits.Set().Reserves())
+		}
+		if !fits {
+			return false
+		}
+	}
+	return true
+}
+
+// placeBytes returns what kv, which may be nil, takes of the room for places.
+func placeBytes(kv *entry.KeyValue) int64 {
+	if kv == nil || kv.Lease == 0 || keyValueBytes(kv) > placeBytesMax || !isPlace(kv) {
+		return 0
+	}
+	return keyValueBytes(kv)
+}
