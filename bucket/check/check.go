@@ -52,7 +52,7 @@ func Run(ctx context.Context, out io.Writer, endpoints ...bucket.Bucket) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, c.cleanUp(context.WithoutCancel(ctx))) }()
-	for _, test := range []func(context.Context) error{c.sameBucket, c.consistency, c.races, c.checksums, c.oneName, c.versions, c.throughput} {
+	for _, test := range []func(context.Context) error{c.sameBucket, c.consistency, c.races, c.checksums, c.oneName, c.lifecycle, c.throughput} {
 		if err := test(ctx); err != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}

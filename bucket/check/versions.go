@@ -2,14 +2,23 @@ package check
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cairn-kv/cairn/bucket/internal/remote"
 )
 
-// versions follows the tests that put. It only warns, since old versions cost money and time, but no data.
-func (c *checker) versions(ctx context.Context) error {
-	kept, expiry := remote.Versions(ctx, c.Bucket.(folder).inner)
-	if !kept {
+// lifecycle follows the tests that put. Of old versions it only warns, since they cost money and time, but no data.
+func (c *checker) lifecycle(ctx context.Context) error {
+	keepsVersions, expiry := remote.Lifecycle(ctx, c.Bucket.(folder).inner)
+	switch {
+	case expiry == nil:
+		c.say("expiry", "not checked: the bucket's rules cannot be read. See that none deletes or archives current objects under this prefix")
+	case len(expiry.Current) > 0:
+		return unsafe(fmt.Sprintf("the lifecycle rules %q delete or archive current objects under this prefix", expiry.Current))
+	default:
+		c.say("expiry", "ok: no rule deletes or archives current objects")
+	}
+	if !keepsVersions {
 		return nil
 	}
 	switch {

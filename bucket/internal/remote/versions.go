@@ -8,7 +8,11 @@ import (
 )
 
 // An Expiry is what a bucket's lifecycle rules remove under a prefix.
-type Expiry struct{ OldVersions, DeleteMarkers bool }
+type Expiry struct {
+	OldVersions, DeleteMarkers bool
+	// Current names the rules that delete or archive current objects.
+	Current []string
+}
 
 // A Versioning notes whether a bucket keeps old versions. An API whose puts show that embeds one.
 type Versioning struct {
@@ -26,22 +30,21 @@ func (v *Versioning) SawVersion() {
 
 func (v *Versioning) keepsVersions() bool { return v.seen.Load() }
 
-// Versions reports whether a put to b has shown that it keeps old versions. If so
-// it also returns what its rules expire, or nil if those cannot be read.
-func Versions(ctx context.Context, b bucket.Bucket) (kept bool, _ *Expiry) {
+// Lifecycle reports whether a put to b has shown that it keeps old versions, and
+// what its rules expire, or nil if those cannot be read. A bucket that is not remote has none.
+func Lifecycle(ctx context.Context, b bucket.Bucket) (keepsVersions bool, _ *Expiry) {
 	s, ok := b.(*store)
 	if !ok {
-		return false, nil
+		return false, new(Expiry)
 	}
-	if v, ok := s.api.(interface{ keepsVersions() bool }); !ok || !v.keepsVersions() {
-		return false, nil
-	}
+	v, ok := s.api.(interface{ keepsVersions() bool })
+	keepsVersions = ok && v.keepsVersions()
 	if rules, ok := s.api.(interface {
 		Expiry(context.Context) (Expiry, error)
 	}); ok {
 		if expiry, err := rules.Expiry(ctx); err == nil {
-			return true, &expiry
+			return keepsVersions, &expiry
 		}
 	}
-	return true, nil
+	return keepsVersions, nil
 }
