@@ -29,6 +29,7 @@ func TestAWrongLimitIsRefusedBeforeAnyNodeIsAsked(t *testing.T) {
 		"set --prefix /a --bytes 2e18":                       "--bytes must be from",
 		"set --prefix /a --keys 10GB":                        "whole number",
 		"set --prefix /a --writes 0.5":                       "whole number",
+		"set --prefix /a --keys 250.000":                     "whole number",
 		"set --prefix /a --writes 5/m":                       "whole number",
 		"set --prefix /a --writes 5 --for 0s":                "--for must be over 0",
 		"set --prefix /a --writes 5 --for 10":                "with its unit",

@@ -15,6 +15,9 @@ const prefixes = "KMGT"
 
 var pattern = regexp.MustCompile(`^([-+]?(?:\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.\d+)?(?:[eE]\+?\d\d?)?) *([A-Za-z]*)$`)
 
+// thousands is a number whose point much of Europe reads as a comma.
+var thousands = regexp.MustCompile(`^[-+]?\d{1,3}\.\d{3}$`)
+
 // Format returns text that Parse reads as exactly bytes.
 func Format(bytes int64) string {
 	for power := len(prefixes); power > 0; power-- {
@@ -40,6 +43,8 @@ func Parse(text string) (int64, error) {
 	switch {
 	case bytes.CmpAbs(big.NewInt(math.MaxInt)) > 0:
 		return 0, errors.New("the size is too large")
+	case unitBytes(parts[2]) == 1 && thousands.MatchString(parts[1]):
+		return 0, errors.New("write thousands with a comma or with nothing between, as in 250,000 or 250000")
 	case !number.IsInt() && (unitBytes(parts[2]) == 1 || bytes.Sign() == 0):
 		return 0, errors.New("a fraction needs a larger unit, as in 1.5GiB")
 	}
