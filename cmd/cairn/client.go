@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -38,6 +39,12 @@ func (c *clientFlags) config(ctx context.Context) (*clientv3.Config, error) {
 	}
 	config := &clientv3.Config{Endpoints: c.endpoints, TLS: secure, Logger: zap.NewNop(), Context: ctx}
 	config.Username, config.Password, _ = strings.Cut(cmp.Or(c.user, os.Getenv("ETCDCTL_USER")), ":")
+	if config.Username == "" {
+		return config, nil
+	}
+	if config.Password = cmp.Or(config.Password, os.Getenv("ETCDCTL_PASSWORD")); config.Password == "" {
+		return nil, fmt.Errorf("the user %q has no password: give NAME:PASSWORD, or set ETCDCTL_PASSWORD", config.Username)
+	}
 	return config, nil
 }
 

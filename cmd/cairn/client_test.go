@@ -38,6 +38,24 @@ func TestCommandsReadCertificatesAsWindowsSavesThem(t *testing.T) {
 	}
 }
 
+func TestAPasswordIsTakenAsEtcdctlTakesItOrAskedFor(t *testing.T) {
+	for _, c := range []struct{ flag, user, password, want string }{
+		{"", "root:a:b", "", "root a:b"},
+		{"", "root", "a:b", "root a:b"},
+		{"bob", "root", "his", "bob his"},
+		{"bob:his", "root", "secret", "bob his"},
+		{"", "", "secret", " "},
+		{"root", "", "", `the user "root" has no password: give NAME:PASSWORD, or set ETCDCTL_PASSWORD`},
+	} {
+		t.Setenv("ETCDCTL_USER", c.user)
+		t.Setenv("ETCDCTL_PASSWORD", c.password)
+		config, err := (&clientFlags{user: c.flag}).config(t.Context())
+		if err != nil && err.Error() != c.want || err == nil && config.Username+" "+config.Password != c.want {
+			t.Errorf("%+v: %+v, %v", c, config, err)
+		}
+	}
+}
+
 func TestCommandsNameTheFlagOfACertificateThatCannotBeUsed(t *testing.T) {
 	for want, flags := range map[string]clientFlags{
 		"--cacert: no certificate in":  {caFile: os.DevNull},
