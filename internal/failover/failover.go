@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"net/url"
 	"slices"
 	"strings"
@@ -15,8 +14,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
-
-	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 // reconnect replaces gRPC's pauses between attempts to connect, which grow to two
@@ -72,19 +69,10 @@ func (r *Retrier) DialOptions(scope Scope, own ...grpc.DialOption) []grpc.DialOp
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		//lint:ignore SA1019 Its successor is registered for the whole process, whose other servers would then take these calls.
 		grpc.WithCompressor(addressedEncoding{}),
+		grpc.WithPerRPCCredentials(addressedEncoding{}),
 		grpc.WithChainUnaryInterceptor(r.interceptUnary),
 		grpc.WithChainStreamInterceptor(r.interceptStream),
 	})
-}
-
-// addressedEncoding is extension.Encoding as a grpc.Compressor.
-type addressedEncoding struct{}
-
-func (addressedEncoding) Type() string { return extension.Encoding }
-
-func (addressedEncoding) Do(w io.Writer, message []byte) error {
-	_, err := w.Write(message)
-	return err
 }
 
 // An Observer is told what a pool does. It is called under the pool's lock.

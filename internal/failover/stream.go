@@ -61,6 +61,7 @@ type holder interface {
 var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fails over takes etcd's own message types")
 
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	options = keepingEncoding(options)
 	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
 	// A caller that resumes streams by itself needs all that this one does.
 	callerResumes := len(metadata.ValueFromOutgoingContext(ctx, extension.ResumableKey)) > 0

@@ -40,6 +40,7 @@ const (
 type Invoker func(ctx context.Context, method string, request, reply any) error
 
 func (r *Retrier) interceptUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	options = keepingEncoding(options)
 	once := func(ctx context.Context, method string, request, reply any) error {
 		if err := invoker(ctx, method, request, reply, conn, options...); err != nil {
 			return explainStranger(err)

@@ -84,3 +84,9 @@ func ParseTicket(text string) Ticket {
 	}
 	return Ticket{book, serial}
 }
+
+// LacksTicket reports whether an incoming call names an addressee, and has no ticket. A balancer may deliver it
+// twice, so it is no sole copy, whatever its sender says.
+func LacksTicket(ctx context.Context) bool {
+	return len(incoming.Values(ctx, AddresseeKey)) > 0 && len(incoming.Values(ctx, TicketKey)) == 0
+}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/incoming"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 // An ID makes a request safe to repeat. The zero ID is none.
@@ -242,7 +243,7 @@ func Attached(ctx context.Context) (id ID, repeat bool, err error) {
 		return id, false, nil
 	}
 	id, err = ParseID(ids[0])
-	return id, IsRepeat(ids[0], func(key string) []string { return incoming.Values(ctx, key) }), err
+	return id, IsRepeat(ids[0], func(key string) []string { return incoming.Values(ctx, key) }) || extension.LacksTicket(ctx), err
 }
 
 // MaySend reports whether the id of an incoming request, if it has one, names that user or nobody.

@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -69,8 +68,7 @@ func (v *views) current() *encodedView {
 
 var errMisdirected = status.Error(codes.Unavailable, "cairn: a balancer has brought a call that is meant for another cluster")
 
-// checkAddressee turns away a call that is meant for another history. It takes the ticket of a write's sole
-// copy. One that has none is let in only at the member that it names.
+// checkAddressee turns away a call that is meant for another history. It takes the ticket of a write's sole copy.
 func (v *views) checkAddressee(ctx context.Context) error {
 	to, named := extension.AddresseeOf(ctx)
 	if !named {
@@ -88,11 +86,6 @@ func (v *views) checkAddressee(ctx context.Context) error {
 	}
 	if tickets := incoming.Values(ctx, extension.TicketKey); len(tickets) > 0 {
 		return v.tickets.take(extension.ParseTicket(tickets[0]))
-	}
-	if own.Self != to.Member {
-		if id, repeat, _ := requestid.Attached(ctx); !id.IsZero() && !repeat {
-			return extension.ErrOtherMember
-		}
 	}
 	return nil
 }

@@ -72,10 +72,12 @@ func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed err
 				r.userAgent = h.Value
 			}
 		case "grpc-encoding": // is refused with the first message that uses it
-			named := h.Value != "" && h.Value != "identity"
-			r.plain = named && h.Value == c.server.options.PlainEncoding
+			if h.Value == "" || h.Value == "identity" || r.gzip || r.compressed { // PlainEncoding may follow the one in use
+				break
+			}
+			r.plain = h.Value == c.server.options.PlainEncoding
 			r.gzip = h.Value == "gzip"
-			r.compressed = named && !r.plain && !r.gzip
+			r.compressed = !r.plain && !r.gzip
 		case "content-type":
 			rest, ok := strings.CutPrefix(h.Value, contentType)
 			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && verb == http.MethodPost

@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,10 +21,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
@@ -143,33 +149,88 @@ func (anyKV) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
 	return &pb.PutResponse{Header: new(pb.ResponseHeader)}, nil
 }
 
+// A caller may ask for an encoding in many ways, and none may take the place of the one that turns an etcd away.
 func TestNoEtcdServesACallThatABalancerTakesToIt(t *testing.T) {
 	t.Parallel()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	etcd := grpc.NewServer()
 	pb.RegisterKVServer(etcd, anyKV{})
+	pb.RegisterWatchServer(etcd, pb.UnimplementedWatchServer{})
 	go etcd.Serve(l)
 	defer etcd.Stop()
-	for _, route := range []string{"package", "proxy"} {
+	routes := map[string][]grpc.DialOption{"proxy": nil, "package": client.DialOptions()}
+	for _, name := range []string{gzip.Name, encoding.Identity} {
+		option := grpc.UseCompressor(name)
+		for way, own := range map[string][]grpc.DialOption{
+			"a default": {grpc.WithDefaultCallOptions(option)},
+			"interceptors": {
+				grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, next grpc.UnaryInvoker, options ...grpc.CallOption) error {
+					return next(ctx, method, request, reply, conn, append(options, option)...)
+				}),
+				grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, next grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+					return next(ctx, desc, conn, method, append(options, option)...)
+				}),
+			},
+		} {
+			routes[name+" by "+way+" before the package's options"] = slices.Concat(own, client.DialOptions())
+			routes[name+" by "+way+" after them"] = slices.Concat(client.DialOptions(), own)
+		}
+	}
+	//lint:ignore SA1019 Programs still use these.
+	routes["a compressor after them"] = append(client.DialOptions(), grpc.WithCompressor(grpc.NewGZIPCompressor()))
+	for route, options := range routes {
 		node := apitest.NewNode(t)
 		own := serveAltered(t, node, func(*etcdapi.Cluster) {})
-		var calls atomic.Int64
-		config, address := clientv3.Config{DialOptions: client.DialOptions()}, balance(t, own, func() string { return []string{l.Addr().String(), own}[calls.Add(1)%2] })
+		var calls sync.Map // by method, so that each one's first goes to etcd
+		address := balanceBy(t, own, func(r *http.Request, _ http.RoundTripper) string {
+			count, _ := calls.LoadOrStore(r.URL.Path, new(atomic.Int64))
+			return []string{own, l.Addr().String()}[count.(*atomic.Int64).Add(1)%2]
+		})
 		if route == "proxy" {
-			config, address = clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}})
+			address = start(t, proxy.Config{Endpoints: []string{address}})
 		}
-		c := dial(t, config, address)
+		c := dial(t, clientv3.Config{DialOptions: options}, address)
 		for range 2 {
-			if r, err := c.Put(t.Context(), "key", ""); err != nil || r.Header.ClusterId == 0 {
-				t.Fatalf("by the %s, a put failed or was confirmed by another cluster: %v", route, err)
+			if r, err := c.Put(t.Context(), "key", strings.Repeat("v", 2000)); err != nil || r.Header.ClusterId == 0 {
+				t.Errorf("%s: a put failed or was confirmed by another cluster: %v", route, err)
 			}
 		}
 		for range 2 {
 			if r := <-c.Watch(t.Context(), "key", clientv3.WithRev(1)); len(r.Events) == 0 {
-				t.Errorf("by the %s, a watch ended with %v", route, r.Err())
+				t.Errorf("%s: a watch ended with %v", route, r.Err())
 			}
 			c.Watcher = clientv3.NewWatcher(c)
+		}
+	}
+}
+
+// A client of v0.4.0 names its addressee, and has no tickets.
+func TestACopyWithoutATicketThatABalancerSendsAgainDoesNotContradictItsAnswer(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"node", "proxy"} {
+		node := apitest.NewNode(t)
+		address := serveAltered(t, node, func(c *etcdapi.Cluster) { c.Identity = 1 })
+		if route == "proxy" {
+			address = start(t, proxy.Config{Endpoints: []string{address}})
+		}
+		conn := connect(t, address)
+		kv := pb.NewKVClient(conn)
+		must(t, errorOf(kv.Put(t.Context(), &pb.PutRequest{Key: key})))
+		views, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
+		must(t, err)
+		must(t, views.SendMsg(wrapperspb.Bytes([]byte{extension.Version})))
+		encoded := new(wrapperspb.StringValue)
+		must(t, views.RecvMsg(encoded))
+		view, err := extension.DecodeView(encoded)
+		must(t, err)
+		ctx := metadata.AppendToOutgoingContext(requestid.Attach(t.Context(), requestid.ID{Nonce: [16]byte{1}, Since: 1}, false),
+			extension.AddresseeKey, extension.Addressee{Home: view.Identity, Member: view.Self}.String())
+		told, err := kv.Txn(ctx, createKey())
+		must(t, err)
+		must(t, errorOf(kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: key})))
+		if _, _ = kv.Txn(ctx, createKey()); told.Succeeded || node.History.Current().Get(key) != nil {
+			t.Errorf("at a %s, its compare failed, and then it was applied", route)
 		}
 	}
 }

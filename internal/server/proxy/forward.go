@@ -253,7 +253,9 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 	fields := make([]string, 0, 2*fieldsUsual)
 	for _, key := range forwardedKeys {
 		for _, value := range incoming.Values(ctx, key) {
-			fields = append(fields, key, value)
+			if key != requestid.RepeatKey || !extension.LacksTicket(ctx) { // without that key it is a repeat
+				fields = append(fields, key, value)
+			}
 		}
 	}
 	fields = append(fields, frontend.ClientKey, p.frontend.Client(ctx).Address)
