@@ -463,3 +463,59 @@ func TestALockThatHasWaitedForLongerThanItsIDIsRememberedKeepsItsPlace(t *testin
 		t.Error("a copy that comes after the place was given up:", err)
 	}
 }
+
+// Writes stall for longer than the call lasts, in each of the ways in which they can fail.
+func TestACallerThatGivesUpDuringAStallLeavesTheQueueAfterIt(t *testing.T) {
+	for _, put := range []string{"is answered", "lands unanswered", "lands after the stall"} {
+		t.Run(put, func(t *testing.T) {
+			node, ctx := apitest.NewNode(t), t.Context()
+			healthy := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})
+			must(healthy.locks().Lock(ctx, healthy.lockRequest()))
+			waiting, giveUp := context.WithCancel(ctx)
+			defer giveUp()
+			var submitted atomic.Int32
+			var late atomic.Pointer[store.Proposal]
+			decided := make(chan struct{}, 2)
+			f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(_ context.Context, p store.Proposal) (store.Result, error) {
+				switch submitted.Add(1) {
+				case 1:
+					defer giveUp()
+					if late.Store(&p); put == "is answered" {
+						return node.Submit(ctx, p)
+					}
+					return store.Result{}, store.ErrUnknown
+				case 2:
+					if put == "lands unanswered" {
+						must(node.Submit(ctx, *late.Load()))
+					}
+					return store.Result{}, store.ErrUnknown
+				case 3:
+					return store.Result{}, store.ErrRefused
+				case 4:
+					return store.Result{Refusal: store.Overloaded}, nil
+				}
+				defer func() { decided <- struct{}{} }()
+				return node.Submit(ctx, p)
+			}}, etcdapi.Options{})
+			_, _ = f.locks().Lock(waiting, healthy.lockRequest())
+			eventually(t, "the node has been through the stall", func() bool { return len(decided) > 0 })
+			f.server.Stop(context.Background()) // waits for the withdrawal
+			if must(node.Submit(ctx, *late.Load())); node.History.Current().Keys() != 1 {
+				t.Error("the caller that gave up is in the queue")
+			}
+		})
+	}
+}
+
+func TestALateProclamationOrResignationLeavesALaterTermAlone(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID)}
+	old := must(f.elections().Campaign(ctx, r)).Leader
+	must(f.elections().Resign(ctx, &v3electionpb.ResignRequest{Leader: old}))
+	won := must(f.elections().Campaign(ctx, r))
+	_, _ = f.elections().Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: old, Value: []byte("late")})
+	_, _ = f.elections().Resign(ctx, &v3electionpb.ResignRequest{Leader: old})
+	if f.node.History.Current().Revision() != won.Header.Revision {
+		t.Error("the place has changed")
+	}
+}

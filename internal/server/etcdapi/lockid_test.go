@@ -103,12 +103,12 @@ func TestALockUnderAnIDJoinsThoughItsKeyChangesWhileItsPutIsOnTheWay(t *testing.
 	var first sync.Once
 	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(submitting context.Context, p store.Proposal) (store.Result, error) {
 		first.Do(func() {
-			must(other.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: must(other.locks().Lock(ctx, r)).Key}))
+			must(other.locks().Lock(ctx, r))
 		})
 		return node.Submit(submitting, p)
 	}}, etcdapi.Options{})
-	if key := must(f.locks().Lock(repeatOf(ctx, 1), r)).Key; node.History.Current().Get(key) == nil {
-		t.Error("it holds the lock without a key")
+	if key := must(f.locks().Lock(repeatOf(ctx, 1), r)).Key; node.History.Current().Get(key).Version != 2 {
+		t.Error("the other call could still withdraw the key")
 	}
 }
 

@@ -1,13 +1,11 @@
 package etcdapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
@@ -30,9 +29,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// withdrawTimeout bounds the attempt to leave a queue for a caller that gave up.
-const withdrawTimeout = 3 * time.Second
-
 // quickJoin is how long the read and the write that join a queue may take, and still stand in for
 // a read after them. The answer is linearizable either way, but a slow one is more likely to be outdated.
 const quickJoin = 20 * time.Millisecond
@@ -40,14 +36,6 @@ const quickJoin = 20 * time.Millisecond
 // quietInterval is how often a caller that waits has its rights checked, and an observer that can resume is told how far it has come.
 // That bounds what the next node must replay, which needs the bucket once it has left the memory.
 const quietInterval = 2 * time.Second
-
-var errPlaceContested = requestid.Refused(codes.Unavailable, store.Overtaken)
-
-var errProclaimed = requestid.Refused(codes.FailedPrecondition,
-	errors.New("this lease's key has another value, and over HTTP/1 this call may be an old one: use Proclaim, resign first, or use HTTP/2"))
-
-var errProclaimedSince = requestid.Refused(codes.FailedPrecondition,
-	errors.New("this lease's key was given another value after the request's id was made: use Proclaim, resign first, or use an id with a newer revision"))
 
 // A lockQueue is a lock or an election: the keys under its name, in the order of their
 // creation, of which the first holds it. etcd's clients lay out theirs in the same
@@ -66,6 +54,8 @@ type waiter struct {
 	key     []byte
 	lease   int64
 	created int64
+	put     int64           // the revision at which the call has put it, or 0
+	pending store.RequestID // of a put whose outcome is unknown
 }
 
 // acquire joins the queue, or finds the place that the lease already has, and returns
@@ -83,80 +73,29 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 		lease = granted.ID
 	}
 	p := waiter{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
-	if len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) > 0 {
-		return q.acquireOnce(ctx, p, value)
-	}
+	// Under a request id, joining is an ordinary write, which is applied once however late a copy comes.
+	// The place is then never withdrawn, since another copy may have been told that it holds the lock.
+	stays := len(incoming.Values(ctx, requestid.IDKey)) > 0
 	began := time.Now()
-	put, err := q.put(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
-	if revision, applied := requestid.AppliedAt(err); applied {
-		if _, denied := q.current(ctx); denied != nil { // as the wait would have found
-			if own := q.history.Current().Get(p.key); own != nil {
-				p.created = own.CreateRevision
-			}
-			err = q.withdraw(ctx, p, revision, denied)
-		}
-	}
-	if err != nil {
-		return waiter{}, nil, err
-	}
-	p.created = createdAt(put)
-	header, err := q.awaitFirst(ctx, p, time.Since(began) < quickJoin)
-	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
-		err = q.withdraw(ctx, p, put.Header.Revision, err)
-	}
-	return p, header, err
-}
-
-// acquireOnce is acquire for a call with a request id. Joining is then an ordinary write, which is applied once
-// however late a copy comes. The place is never withdrawn, since another copy may have been told that it holds the lock.
-func (q lockQueue) acquireOnce(ctx context.Context, p waiter, value []byte) (waiter, *pb.ResponseHeader, error) {
-	put, err := q.putOnce(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: p.lease})
-	if errors.Is(err, requestid.ErrTooOld) {
+	err := q.join(ctx, &p, value, stays)
+	if stays && errors.Is(err, requestid.ErrTooOld) {
 		return q.awaitOwnPlace(ctx, p)
-	} else if err != nil {
-		return waiter{}, nil, err
 	}
-	// The put may have been made long ago, by another copy. A key that was created after it is another place.
-	p.created = put
-	if own := q.history.Current().Get(p.key); own != nil {
-		p.created = min(own.CreateRevision, put)
+	var header *pb.ResponseHeader
+	if err == nil {
+		header, err = q.awaitFirst(ctx, p, !stays && time.Since(began) < quickJoin)
 	}
-	header, err := q.awaitFirst(ctx, p, false)
-	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
-		err = requestid.Applied(put, err)
+	switch {
+	case err == nil, errors.Is(err, requestid.ErrPlaceLost):
+	case stays && p.put != 0:
+		err = requestid.Applied(p.put, err)
+	case !stays && (p.put != 0 || !p.pending.IsZero()):
+		err = q.leave(p, err)
 	}
 	return p, header, err
 }
 
-// putOnce is put for a call with a request id, and returns the revision of the write. The first copy to arrive
-// may be one that the caller has given up, and followed with a call under another id. So it has the same guards.
-func (q lockQueue) putOnce(ctx context.Context, r *pb.PutRequest) (int64, error) {
-	id, _, _ := requestid.Attached(ctx) // the write refuses a malformed one
-	for {
-		state, err := q.current(ctx)
-		if err != nil {
-			return 0, err
-		}
-		caller, refusal := q.checkAccess(ctx, state, anyUser)
-		if state.IsOpen(ownedBy(id, caller, refusal)) {
-			if q.ConfirmCaller(ctx) != nil { // after the read, which therefore precedes any later call
-				return 0, frontend.ErrUnknown // a refusal would call off the other copies
-			}
-			// The ping may have ended at a balancer.
-			if own := state.Get(r.Key); own != nil && own.Version > 1 && own.ModRevision > id.Since {
-				if err := q.spareValue(ctx, own, r.Value, errProclaimedSince); err != nil {
-					return 0, err
-				}
-			}
-		}
-		done, err := kvService{Server: q.Server}.txnSince(ctx, store.Put(r).Txn, state.Revision())
-		if !errors.Is(err, errPlaceContested) {
-			return done.GetHeader().GetRevision(), err
-		}
-	}
-}
-
-// awaitOwnPlace is acquireOnce for a call that has waited for longer than its id is remembered. It takes no
+// awaitOwnPlace is acquire for a call that has waited for longer than its id is remembered. It takes no
 // place, and goes on with the one that its lease has, if that was put after the id was made.
 func (q lockQueue) awaitOwnPlace(ctx context.Context, p waiter) (waiter, *pb.ResponseHeader, error) {
 	state, err := q.current(ctx)
@@ -173,11 +112,6 @@ func (q lockQueue) awaitOwnPlace(ctx context.Context, p waiter) (waiter, *pb.Res
 	return p, header, err
 }
 
-// createdAt returns the revision that created the key of a put with PrevKv.
-func createdAt(put *pb.PutResponse) int64 {
-	return cmp.Or(put.PrevKv.GetCreateRevision(), put.Header.Revision)
-}
-
 // withGrantID returns the context in which to grant a lease for a call that names none. The call's own
 // request id is for its place, so the grant gets another, which is the same for every copy.
 func withGrantID(ctx context.Context) context.Context {
@@ -191,90 +125,6 @@ func withGrantID(ctx context.Context) context.Context {
 	sender, _ := requestid.Sender(md[requestid.IDKey][0])
 	md.Set(requestid.IDKey, requestid.WithSender(requestid.FormatID(id), sender))
 	return metadata.NewIncomingContext(ctx, md)
-}
-
-// withdraw undoes the put of a call that has failed, and returns the error for its caller.
-func (q lockQueue) withdraw(ctx context.Context, p waiter, put int64, failure error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
-	defer cancel()
-	if _, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)}); err != nil {
-		return frontend.ErrUnknown // the key may stay for as long as its lease, so the call was not simply refused
-	}
-	if reason, ok := strings.CutPrefix(status.Convert(failure).Message(), notPermitted); ok {
-		return requestid.Withdrawn(reason)
-	}
-	return failure
-}
-
-// put writes a place's key. The write outlasts the caller, so that there is no place that
-// we don't know of, and may land long after the caller has given up and asked again.
-// So it holds only if the key is still as it was while the caller waited, and has not come and gone.
-func (q lockQueue) put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	kv, regardless := kvService{Server: q.Server}, withPlaceID(context.WithoutCancel(ctx))
-	for {
-		state, err := q.current(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if err := q.ConfirmCaller(ctx); err != nil { // after the read, which therefore precedes any repeat
-			return nil, status.FromContextError(err).Err()
-		}
-		seen := new(pb.Compare_ModRevision)
-		if own := state.Get(r.Key); own != nil {
-			seen.ModRevision = own.ModRevision
-			if len(metadata.ValueFromIncomingContext(ctx, extension.UnpingedKey)) > 0 {
-				if err := q.spareValue(ctx, own, r.Value, errProclaimed); err != nil {
-					return nil, err
-				}
-			}
-		}
-		unchanged := &pb.Compare{Key: r.Key, Target: pb.Compare_MOD, TargetUnion: seen}
-		done, err := kv.txnSince(regardless, withCompare(unchanged, store.Put(r)), state.Revision())
-		switch {
-		case err != nil:
-			return nil, err
-		case done.Succeeded:
-			return &pb.PutResponse{Header: done.Header, PrevKv: done.Responses[0].GetResponsePut().PrevKv}, nil
-		case done.Header.Revision <= state.Revision():
-			// A failed try seldom uses up the place's id, but this is the remembered verdict on the last.
-			return nil, errPlaceContested
-		}
-	}
-}
-
-// spareValue refuses a Campaign that the network may have held up, if it would undo a proclamation or a later call.
-// It must follow a linearizable read of own. If the key changes after that, the put fails, and it is asked again.
-func (q lockQueue) spareValue(ctx context.Context, own *entry.KeyValue, value []byte, refusal error) error {
-	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true}, false, q.history.Load)
-	if err == nil && len(present.Kvs) > 0 && !bytes.Equal(present.Kvs[0].Value, value) {
-		return refusal
-	}
-	return err
-}
-
-// withPlaceID makes the id that a caller gave for its place, if any, that of a write.
-func withPlaceID(ctx context.Context) context.Context {
-	md, _ := metadata.FromIncomingContext(ctx)
-	md = metadata.Join(md) // which is never nil
-	md[requestid.IDKey], md[requestid.RepeatKey] = md[extension.PlaceIDKey], []string{requestid.Sole}
-	return metadata.NewIncomingContext(ctx, md)
-}
-
-// withdrawal returns the transaction for a call that put p's key at some revision,
-// and has given up. Other calls with that lease, on any node, may have been told that
-// they hold the lock. So the key stays if one of them has put it since or, unless this
-// call made it, if it is the first.
-func (q lockQueue) withdrawal(p waiter, put int64) *pb.TxnRequest {
-	leave := store.DeleteRange(&pb.DeleteRangeRequest{Key: p.key})
-	if p.created != put {
-		noneAhead := &pb.Compare{
-			Key: q.keys.Start, RangeEnd: q.keys.End,
-			Target: pb.Compare_CREATE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: p.created - 1},
-		}
-		unlessFirst := &pb.TxnRequest{Compare: []*pb.Compare{noneAhead}, Failure: leave.Txn.Success}
-		leave.Txn.Success = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: unlessFirst}}}
-	}
-	return withCompare(&pb.Compare{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: put}}, leave)
 }
 
 // withCompare returns c's transaction with a condition.

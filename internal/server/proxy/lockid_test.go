@@ -53,6 +53,11 @@ func overJSON(t *testing.T, test func(jsonCaller)) {
 
 func nthID(n int) string { return fmt.Sprintf("%032x-1", n) }
 
+// freshID has the present revision.
+func (c jsonCaller) freshID(n int) string {
+	return fmt.Sprintf("%032x-%d", n, c.node.History.Current().Revision())
+}
+
 // send returns the status and the body, or the error.
 func (c jsonCaller) send(ctx context.Context, path, id, body string) string {
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+"/v3/"+path, strings.NewReader(body))
@@ -95,7 +100,8 @@ func TestAJSONLockThatWasHeldUpTakesNoSecondPlaceUnderItsID(t *testing.T) {
 		c.changingNothing("lock/lock", nthID(1), lockByOne, "session is expired")
 		c.require("cairn/resolve", "", `{"id": "`+nthID(1)+`"}`, `{"revision":"3"}`)
 
-		c.require("lock/lock", nthID(3), lockByOne, "200 OK")
+		c.changingNothing("lock/lock", nthID(4), lockByOne, "use an id with a newer revision")
+		c.require("lock/lock", c.freshID(3), lockByOne, "200 OK")
 		c.changingNothing("lock/lock", nthID(1), lockByOne, "session is expired")
 		c.changingNothing("lock/unlock", nthID(2), placeOfOne, "200 OK")
 	})
@@ -105,7 +111,8 @@ func TestAJSONCampaignThatWasHeldUpChangesNoValueUnderItsID(t *testing.T) {
 	overJSON(t, func(c jsonCaller) {
 		const first, second = `{"name": "a2V5cQ==", "lease": 1, "value": "MQ=="}`, `{"name": "a2V5cQ==", "lease": 1, "value": "Mg=="}`
 		c.require("election/campaign", nthID(1), first, "200 OK")
-		c.require("election/campaign", nthID(2), second, "200 OK")
+		c.require("election/campaign", c.freshID(2), second, "200 OK")
+		c.changingNothing("election/campaign", nthID(3), first, "use an id with a newer revision")
 		c.changingNothing("election/campaign", nthID(1), first, "200 OK")
 		c.require("election/leader", "", first, "Mg==")
 	})
