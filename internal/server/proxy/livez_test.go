@@ -48,7 +48,7 @@ func switchboard(t *testing.T) (address string, leadTo func(string)) {
 	return l.Addr().String(), leadTo
 }
 
-func TestAProxyIsNotLiveOnlyWhileItsEndpointsLeadToAnotherCluster(t *testing.T) {
+func TestAProxyWhoseEndpointsLeadToAnotherClusterIsUnreadyButLive(t *testing.T) {
 	t.Parallel()
 	of := func(id uint64) string {
 		return serveAltered(t, apitest.NewNode(t), func(c *etcdapi.Cluster) { c.ID, c.Members = id, nil })
@@ -72,9 +72,9 @@ func TestAProxyIsNotLiveOnlyWhileItsEndpointsLeadToAnotherCluster(t *testing.T) 
 	await("/readyz", "no node can be reached")
 	requireLivez("with no node", http.StatusOK)
 	leadTo(other)
-	await("/livez", "restart the proxy")
+	await("/readyz", "restart the proxy")
+	requireLivez("with another cluster", http.StatusOK)
 	leadTo(own)
 	await("/readyz", "ok")
-	await("/livez", "ok")
 	requireLivez("with its own again", http.StatusOK)
 }

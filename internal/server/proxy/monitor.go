@@ -187,16 +187,17 @@ func (m *monitor) unready() string {
 	return ""
 }
 
-func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }, needsRestart func() bool) {
+func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }, lostItsCluster func() bool) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /livez", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if needsRestart() {
-			http.Error(w, status.Convert(failover.ErrOtherCluster).Message(), http.StatusServiceUnavailable)
-			return
-		}
+		// Were it to fail when the endpoints lead to another cluster, a probe would restart the proxy, which would then serve that one.
 		fmt.Fprintln(w, "ok")
 	}))
 	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if lostItsCluster() {
+			http.Error(w, status.Convert(failover.ErrOtherCluster).Message(), http.StatusServiceUnavailable)
+			return
+		}
 		badFiles, _ := m.badFiles.Load().(string)
 		if why := cmp.Or(m.unready(), badFiles); why != "" {
 			http.Error(w, why, http.StatusServiceUnavailable)

@@ -86,7 +86,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	p.monitor.observeGate(p.gate)
 	p.registerServices()
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
-	p.monitor.handle(p.frontend, p.needsRestart)
+	p.monitor.handle(p.frontend, p.lostItsCluster)
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	retrier.ConfirmCaller, retrier.Relays = p.frontend.ConfirmCaller, true
@@ -98,8 +98,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	return p, nil
 }
 
-// needsRestart is false while no node can be reached, since a restart would not mend that.
-func (p *Proxy) needsRestart() bool { return p.cluster.HasLostItsCluster() }
+func (p *Proxy) lostItsCluster() bool { return p.cluster.HasLostItsCluster() }
 
 // connectionContext is for a caller's socket, or for the pipe on which the gateway makes the calls of all its clients.
 func connectionContext(ctx context.Context, conn net.Conn) context.Context {
@@ -145,7 +144,7 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 	defer p.close()
 	if p.operator != nil {
 		mux := http.NewServeMux()
-		p.monitor.handle(mux, p.needsRestart)
+		p.monitor.handle(mux, p.lostItsCluster)
 		if p.config.Profiling {
 			profiles.Handle(mux)
 		}
