@@ -35,8 +35,9 @@ func (m *member) keepCheckpoint(ctx context.Context) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		m.awaitTurningFull(ctx)
-		m.checkpoint.Run(ctx, checkpointed{m})
+		if m.awaitTurningFull(ctx) {
+			m.checkpoint.Run(ctx, checkpointed{m})
+		}
 	}()
 	<-ctx.Done()
 	select {

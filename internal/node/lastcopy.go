@@ -37,7 +37,7 @@ const (
 
 // leave implements role.
 func (m *member) leave(ctx context.Context) error {
-	if m.stopping.Store(true); m.Status().Light {
+	if m.stopping.Store(true); m.Status().Light && !m.inherited.Load() {
 		return m.leaveLightly(ctx)
 	}
 	doubt := m.awaitOtherCopy(ctx)
@@ -138,10 +138,15 @@ func (p *deps) diskMayHaveData() bool {
 	}) || found > 0
 }
 
-// readWholeBucket returns nil once it has read all that holds the present state. That takes as long as it takes:
-// a read that stops moving fails by itself.
+// readWholeBucket is checkWholeBucket for a node that is stopping.
 func (p *deps) readWholeBucket(ctx context.Context) error {
 	p.logger.Warn("not stopping yet, since this node may have the last copy of some data; reading the bucket to be sure of it")
+	return p.checkWholeBucket(ctx)
+}
+
+// checkWholeBucket returns nil once it has read all that holds the present state. That takes as long as it takes:
+// a read that stops moving fails by itself.
+func (p *deps) checkWholeBucket(ctx context.Context) error {
 	for {
 		// An object is gone only if a leader has put a newer snapshot in its place.
 		if err := p.archive.CheckNow(archive.WithFewStalls(ctx), math.MaxInt64); !errors.Is(err, archive.ErrGone) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/history"
@@ -48,16 +47,6 @@ func hasRoomToVote(own capacity, voters []capacity, quotaBytes int64) bool {
 		hasDisk := own.diskBytes >= voter.diskBytes/10*9 || own.diskBytes/2 >= quotaBytes
 		return hasDisk && own.memoryBytes >= voter.memoryBytes/10*9
 	})
-}
-
-// awaitTurningFull returns once this node is a full one, or ctx has ended. Meanwhile it deletes
-// the checkpoint that a full process has left, as soon as that can be of no more use.
-func (m *member) awaitTurningFull(ctx context.Context) {
-	for m.Status().Light && wait.Sleep(ctx, viewInterval) == nil {
-		if s := m.Status(); s.Light && s.Ready {
-			m.checkpoint.Delete(checkpointed{m})
-		}
-	}
 }
 
 // leaveLightly is leave for a node that no other counts on for a copy.

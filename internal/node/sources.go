@@ -14,7 +14,7 @@ import (
 // valueSources is the member as it asks the full nodes for values. It implements peers.Nodes.
 type valueSources member
 
-// A source is a full node that this one hears. A lower rank is asked first.
+// A source is a node that this one hears, and as a rule a full one. A lower rank is asked first.
 type source struct {
 	name string
 	rank int
@@ -22,11 +22,17 @@ type source struct {
 
 // rankSources runs in a step. Bytes between zones are billed, and the leader has the most to do.
 func (m *member) rankSources(members []etcdapi.Member, leader string) (sources []source) {
+	damaged := m.bucketLacks() != nil // then a light node may have the last copy
 	for _, other := range members {
-		if full, known := m.roster.full[m.roster.others[other.Name].Member]; other.Name == m.Name || other.Silent || known && !full {
+		full, known := m.roster.full[m.roster.others[other.Name].Member]
+		light := known && !full
+		if other.Name == m.Name || other.Silent || light && !damaged {
 			continue
 		}
 		s := source{name: other.Name}
+		if light {
+			s.rank += 4
+		}
 		if m.billed(other.Name) {
 			s.rank += 2
 		}

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -69,10 +68,7 @@ func (h *History) tendLightly(ctx context.Context) {
 	}
 	var markings []*values.Marking // a sweep by the first forgets what was put before it
 	var sizeAtMarking int64
-	began, heldBytes := time.Now(), int64(0) // see Options.LightGrace
-	if size() > h.options.LightBytes {
-		heldBytes = size()
-	}
+	heldBytes := size() // beyond the bound, while the cache is inherited
 	for h.light.Load() && wait.Doze(ctx, upkeepInterval) == nil {
 		if h.Current() == nil || !h.light.Load() { // one that was a voter turns full as it starts, and needs its cache
 			continue
@@ -81,12 +77,17 @@ func (h *History) tendLightly(ctx context.Context) {
 		if len(markings) == 0 || before-sizeAtMarking >= generationBytes {
 			markings, sizeAtMarking = append(markings, cache.Mark()), before
 		}
-		if time.Since(began) >= h.options.LightGrace {
+		inherited := h.options.Inherited != nil && h.options.Inherited()
+		if !inherited {
 			heldBytes = 0
 		}
 		if h.audit.refused.Swap(false) || before-heldBytes > h.options.LightBytes-generationBytes {
+			if inherited {
+				markings = []*values.Marking{cache.Mark()}
+				eachLarge(h.Current(), func(_ int, kv *entry.KeyValue) { cache.Keep(kv.ValueID()) })
+			}
 			markings[0].Sweep(ctx)
-			markings, sizeAtMarking = markings[1:], sizeAtMarking-max(before-size(), 0)
+			markings, sizeAtMarking, heldBytes = markings[1:], sizeAtMarking-max(before-size(), 0), size()
 		}
 	}
 }

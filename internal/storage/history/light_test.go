@@ -149,16 +149,24 @@ func TestALightNodeKeepsNoMoreValuesThanItsMemoryCanIndex(t *testing.T) {
 	})
 }
 
-func TestANodeThatRestartsLightKeepsItsFullCacheUntilItMayHaveBeenRecruited(t *testing.T) {
+func TestALightNodeLosesNoLiveValueOfACacheWhileThatIsInherited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const bound = 1 << 20
 		p := startPair(t, historytest.Options{Values: values.Options{Dir: t.TempDir()}})
 		p.write(100, 50<<10, nil)
 		time.Sleep(time.Second)
-		p.other.RestartLight(1 << 20)
-		for _, want := range []int64{100, 0} {
-			if time.Sleep(40 * time.Second); p.other.History.ValueStats().Values != want {
-				t.Errorf("it has not %d values: %+v", want, p.other.History.ValueStats())
-			}
+		p.other.Inherited.Store(true)
+		p.other.RestartLight(bound)
+		for range 20 { // ten times the bound, and nearly all of it garbage
+			p.write(10, 50<<10, func(int) bool { return true })
+		}
+		time.Sleep(time.Hour)
+		if fetched, stats := p.load(t, p.other.History.Current(), 10, 99), p.other.History.ValueStats(); fetched > 0 || stats.Values > 200 {
+			t.Errorf("it lacked %d values, or has kept its garbage: %+v", fetched, stats)
+		}
+		p.other.Inherited.Store(false)
+		if time.Sleep(time.Minute); p.other.History.ValueStats().Values > bound/(50<<10) {
+			t.Errorf("it is still over its bound: %+v", p.other.History.ValueStats())
 		}
 	})
 }

@@ -65,6 +65,8 @@ type Node struct {
 	States map[int64]*store.State
 	// Notify, if not nil, tells the History's follower of each advance.
 	Notify func()
+	// Inherited is the answer of the History's option.
+	Inherited atomic.Bool
 
 	t               testing.TB
 	options         Options
@@ -103,7 +105,7 @@ func (n *Node) Restart() {
 	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
-		LightBytes: n.options.LightBytes, LightGrace: time.Minute,
+		LightBytes: n.options.LightBytes, Inherited: n.Inherited.Load,
 	})
 	if n.History.SetPeers(n.options.Peers); n.options.Thin {
 		n.History.SetPeers(voter{n})
