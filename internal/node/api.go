@@ -34,10 +34,11 @@ func (p *deps) newAPI(r role) *etcdapi.Server {
 
 // showInAdmin gives the status page and the metrics their sources.
 func (p *deps) showInAdmin(r role, api *etcdapi.Server) {
-	var bucketLacks func() error
+	var bucketLacks, checkpointLack func() error
 	var checkpointBytes func() (int64, int64)
 	if m, steps := r.(*member); steps {
 		bucketLacks = func() error { return cmp.Or(m.bucketLacks(), m.archive.SpillDamage()) }
+		checkpointLack = m.checkpointLack
 		checkpointBytes = func() (int64, int64) { return m.checkpoint.DiskBytes(), m.checkpoint.HeldBytes() }
 	}
 	first := r.Status().Head
@@ -51,6 +52,7 @@ func (p *deps) showInAdmin(r role, api *etcdapi.Server) {
 		Top:              api.OpenTop,
 		History:          p.history.Memory,
 		Checkpoint:       checkpointBytes,
+		CheckpointLack:   checkpointLack,
 		EarlierTakeovers: first.Takeovers(),
 		CatchingUp:       func() bool { return r.Cluster().CatchingUp },
 		Stuck:            p.API.Stuck,

@@ -108,7 +108,7 @@ type holding byte
 
 const (
 	holdsNothing holding = iota // it is stopping too, is light, is behind, or does not answer
-	holdsKeys                   // it lacks some values, or had no time to read them
+	holdsKeys                   // it lacks some values or had no time to read them, or has the keys only in memory
 	holdsAll
 )
 
@@ -157,7 +157,7 @@ func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
 	switch {
 	case c.stopping.Load() || (*member)(c).Status().Restoring:
 		return holdsNothing
-	case hasValues:
+	case hasValues && (*member)(c).checkpointLack() == nil:
 		return holdsAll
 	}
 	return holdsKeys

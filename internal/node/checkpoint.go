@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/writeback"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -12,15 +13,20 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
-// checkpointFileBytes is about the memory that one file of the checkpoint takes while it is read.
-const checkpointFileBytes = 8 * mib
+const (
+	// checkpointFileBytes is about the memory that one file of the checkpoint takes while it is read.
+	checkpointFileBytes = 8 * mib
+	// checkpointReserveBytes is what the checkpoint leaves free. That is a little more than the log's headroom, for which the value cache
+	// drops files, and less than that cache leaves as it grows. So values that fill the disk do not push out the keys, without which they are of no use.
+	checkpointReserveBytes = 144 * mib
+)
 
 func (p *deps) checkpointOptions(key *crypt.Key) checkpoint.Options {
 	return checkpoint.Options{
 		FS: wal.OS, DataDir: p.DataDir, Key: key, Seed: uint64(p.Protocol.Self.Incarnation),
 		BatchBytes: p.budget.trailBytes, HoldBytes: p.budget.heldBytes, YoungAge: 10 * time.Second,
 		Parallelism: min(4*runtime.GOMAXPROCS(0), int(p.budget.transferBytes/checkpointFileBytes)),
-		DiskTimeout: cacheTimeout, Logger: p.logger,
+		DiskTimeout: cacheTimeout, ReadBack: writeback.Uncache, Logger: p.logger,
 	}
 }
 
@@ -46,6 +52,14 @@ func (m *member) keepCheckpoint(ctx context.Context) {
 	}
 }
 
+// checkpointLack says why a restart of this node would need the bucket for its keys, or is nil. A light node always does.
+func (m *member) checkpointLack() error {
+	if m.Status().Light {
+		return nil
+	}
+	return m.checkpoint.Lack(time.Now())
+}
+
 // checkpointed implements checkpoint.Node.
 type checkpointed struct{ *member }
 
@@ -53,18 +67,16 @@ func (m checkpointed) State() *store.State { return m.history.Current() }
 
 func (m checkpointed) Flushed() entry.Index { return m.head.Load().Tip.Index }
 
-// SpareBytes puts the checkpoint after the log, the live values, the backlog, and a bucket that is on the same disk.
-// It comes before the room that the value cache would like for garbage: that is gigabytes, and the cache sweeps sooner without it.
+// SpareBytes puts the checkpoint after the log, the backlog, and a bucket that is on the same disk.
 func (m checkpointed) SpareBytes() int64 {
 	spare, err := wal.OS.FreeBytes(m.DataDir)
-	if len(m.spill.Chunks()) > 0 {
+	if spare -= checkpointReserveBytes; len(m.spill.Chunks()) > 0 {
 		spare, err = m.diskSpareBytes()
-		spare -= m.logReserveBytes()
+		spare -= m.logReserveBytes() + diskReserveBytes
 	}
 	if err != nil {
 		return 0
 	}
-	spare -= diskReserveBytes
 	if room := m.ownDisk.Load(); room != nil {
 		spare = min(spare, room.PutBytes-m.checkpoint.DiskBytes())
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
-	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 // A light process may start on the disk of a full one, whose checkpoint and values may be the last copies. It has then
@@ -54,11 +53,8 @@ func (m *member) awaitTurningFull(ctx context.Context) bool {
 	for m.Status().Light && wait.Sleep(ctx, viewInterval) == nil {
 	}
 	turned()
-	if <-released; m.Status().Light {
-		return false
-	}
-	_ = wal.OS.MakeDir(m.checkpointDir()) // the keeper meets any error again
-	return true
+	<-released
+	return !m.Status().Light
 }
 
 // releaseInherited lets the checkpoint and the values go once the bucket is shown to have all that they hold.

@@ -9,6 +9,7 @@ import "os"
 const PieceBytes = 256 << 10
 
 // WriteAt writes b at an offset of f, and hands each piece to the disk as it is completed.
+// After an error, any of the file that has not been synced may be lost.
 func WriteAt(f *os.File, b []byte, at int64) error {
 	for len(b) > 0 {
 		n, err := f.WriteAt(b[:min(int64(len(b)), PieceBytes-at%PieceBytes)], at)
@@ -17,7 +18,9 @@ func WriteAt(f *os.File, b []byte, at int64) error {
 		}
 		at, b = at+int64(n), b[n:]
 		if at%PieceBytes == 0 {
-			Start(f, at-PieceBytes, PieceBytes)
+			if err := Start(f, at-PieceBytes, PieceBytes); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -100,6 +100,8 @@ type Sources struct {
 	History func() history.Memory
 	// Checkpoint, unless it is nil, returns the bytes of its files, and those that the log holds for it.
 	Checkpoint func() (diskBytes, heldBytes int64)
+	// CheckpointLack, unless it is nil, says why a restart could not use the checkpoint.
+	CheckpointLack func() error
 	// EarlierTakeovers are those from before the incarnation started.
 	EarlierTakeovers uint64
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.

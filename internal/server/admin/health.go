@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
 )
 
 // This file alone decides what is wrong with a node. The log, /readyz, the metrics, the status,
@@ -48,7 +50,8 @@ var (
 	ofDisk       = kind{name: "disk"}
 	ofData       = kind{name: "data"}
 	ofCopy       = kind{name: "last_copy", shared: true}
-	ofLeadership = kind{name: "no_leader", after: 3 * time.Second} // longer than an ordinary takeover
+	ofLocalCopy  = kind{name: "local_copy", after: 3 * time.Second} // a sweep may soon make room
+	ofLeadership = kind{name: "no_leader", after: 3 * time.Second}  // longer than an ordinary takeover
 	ofLease      = kind{name: "lease", after: time.Second / 2, shared: true}
 	ofBacklog    = kind{name: "backlog", after: time.Second / 2, shared: true}
 	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
@@ -59,7 +62,7 @@ var (
 	ofLeader     = kind{name: "at_leader"}
 	ofFollowers  = kind{name: "at_followers", after: 3 * time.Second} // they may be the last to see an outage end
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofSeats, ofBucket, ofTLS, ofKeys, ofLeader, ofFollowers}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLocalCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofSeats, ofBucket, ofTLS, ofKeys, ofLeader, ofFollowers}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -94,7 +97,7 @@ func (v *nodeState) problems() Problems {
 	case v.stuck: // so the rest is stale
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
-		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.seatProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.seatProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.localCopyProblem(), v.bucket, v.tlsProblem(), v.keyProblem()}
 	}
 	if all.Level() < Unsafe { // or else the followers' trouble is likely to be the same
 		all = append(all, v.followersProblem())
@@ -125,6 +128,8 @@ func (v *nodeState) proofProblem() Problem {
 		return routine.problem(Unsafe, bucketOwes)
 	case v.inheritanceUnflushed():
 		return routine.problem(Unsafe, "the bucket has yet to take what the new leader inherited")
+	case errors.Is(v.checkpointLack, checkpoint.ErrPending):
+		return routine.problem(Unsafe, v.checkpointLack.Error())
 	}
 	return Problem{}
 }
@@ -255,6 +260,19 @@ func (v *nodeState) dataProblem() Problem {
 func (v *nodeState) copyProblem() Problem {
 	if v.bucketLacks != nil {
 		return ofCopy.problem(Unsafe, v.bucketLacks.Error())
+	}
+	return Problem{}
+}
+
+// localCopyProblem is for a disk that cannot be a second copy. No wait would end that, so it must not stop a rollout.
+func (v *nodeState) localCopyProblem() Problem {
+	const bucketAlone = ", so the bucket may have the only lasting copy: run `cairn verify` before a node is replaced"
+	switch {
+	case v.ReadOnly || v.Light:
+	case v.checkpointLack != nil && !errors.Is(v.checkpointLack, checkpoint.ErrPending):
+		return ofLocalCopy.problem(Warning, "no checkpoint can be kept on the local disk ("+cause(v.checkpointLack)+")"+bucketAlone)
+	case v.values.Short || v.values.DiskRefuses:
+		return ofLocalCopy.problem(Warning, "the local disk does not take all the values"+bucketAlone)
 	}
 	return Problem{}
 }

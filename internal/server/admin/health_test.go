@@ -17,6 +17,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
@@ -100,7 +101,8 @@ func TestWhatMakesItUnsafeToRestartTheNextNode(t *testing.T) {
 		"the lease: denied": {func(v *nodeState) {
 			v.told = map[string]told{v.Head.Holder.Name: {v.Head.Holder, Unsafe, "denied", time.Now()}}
 		}},
-		"snapshot is gone": {func(v *nodeState) { v.bucketLacks = errors.New("a snapshot is gone") }},
+		"writing a checkpoint": {func(v *nodeState) { v.checkpointLack = checkpoint.ErrPending }},
+		"snapshot is gone":     {func(v *nodeState) { v.bucketLacks = errors.New("a snapshot is gone") }},
 	} {
 		for _, change := range changes {
 			v := nodeState{started: true, values: history.ValueStats{Warm: true}}
@@ -109,6 +111,21 @@ func TestWhatMakesItUnsafeToRestartTheNextNode(t *testing.T) {
 			if got := v.notReady(); !strings.Contains(got, want) || want == "" && got != "" {
 				t.Errorf("got %q, want %q", got, want)
 			}
+		}
+	}
+}
+
+func TestADiskThatCannotBeASecondCopyIsTroubleAndStopsNoRollout(t *testing.T) {
+	for want, change := range map[string]func(*nodeState){
+		"no checkpoint can be kept on the local disk (no room)": func(v *nodeState) { v.checkpointLack = errors.New("no room") },
+		"does not take all":   func(v *nodeState) { v.values.Short = true },
+		"take all the values": func(v *nodeState) { v.values.DiskRefuses = true },
+	} {
+		v := nodeState{started: true, values: history.ValueStats{Warm: true}}
+		v.Leader, v.Ready = "a", true
+		change(&v)
+		if got := v.problems(); len(got) != 1 || got[0].kind != ofLocalCopy || !strings.Contains(got[0].Text, want) || v.notReady() != "" {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }

@@ -28,6 +28,7 @@ type nodeState struct {
 	values  history.ValueStats
 
 	checkpointBytes, heldLogBytes int64
+	checkpointLack                error
 
 	watches watch.Stats
 	usage   []quota.Usage
@@ -77,6 +78,9 @@ func (s *Server) currentState() *nodeState {
 		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
 		if sources.Checkpoint != nil {
 			v.checkpointBytes, v.heldLogBytes = sources.Checkpoint()
+		}
+		if sources.CheckpointLack != nil {
+			v.checkpointLack = sources.CheckpointLack()
 		}
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()

@@ -7,7 +7,7 @@
 //
 //  1. It is a cache. What it loads is only a candidate, until the chain of checksums leads from there to the
 //     head's tip. The protocol never hears of it.
-//  2. Nothing waits for it. If it falls behind or the disk is short, the log is trimmed regardless.
+//  2. Only readiness waits for it. If it falls behind or the disk is short, the log is trimmed regardless.
 //  3. Files are numbered by their line, which is a trail without a gap. A gap or a doubt begins the
 //     next line, and the older files go once that has a base which the bucket has reached.
 //
@@ -52,7 +52,9 @@ type Options struct {
 	Parallelism int
 	// DiskTimeout is how long a restore waits for a file before it does without. By default it waits.
 	DiskTimeout time.Duration
-	Logger      *slog.Logger
+	// ReadBack, unless it is nil, has the files read back from time to time. It is called before each, to get past the kernel's cache.
+	ReadBack func(path string)
+	Logger   *slog.Logger
 }
 
 const (
@@ -70,10 +72,11 @@ type Keeper struct {
 	fetch   *fetch   // likewise
 	writer           // is Step's
 
-	behind atomic.Bool // that has been logged, and no base has been written since
+	standing
 
-	listed sync.Once
-	files  atomic.Pointer[[]file] // in order. After the first listing only Step changes them, and never in place
+	listing sync.Mutex // guards listed
+	listed  bool
+	files   atomic.Pointer[[]file] // in order. After the first listing only Step changes them, and never in place
 }
 
 // New returns the keeper for a log that has just been opened. It does no I/O. preload may be nil.
@@ -81,7 +84,7 @@ func New(o Options, log wal.Contents, preload *Preload) *Keeper {
 	o.FileBytes, o.WorkMin = cmp.Or(o.FileBytes, defaultFileBytes), cmp.Or(o.WorkMin, defaultWorkMin)
 	o.Parallelism = max(o.Parallelism, 1)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	k := &Keeper{options: o, preload: preload, folder: folder{o.FS, filepath.Join(o.DataDir, Dir), o.Key, &wait.Disk{Timeout: o.DiskTimeout}}}
+	k := &Keeper{options: o, preload: preload, folder: folder{o.FS, filepath.Join(o.DataDir, Dir), o.Key, &wait.Disk{Timeout: o.DiskTimeout}, nil}}
 	k.files.Store(new([]file))
 	k.tail.holdBytes = o.HoldBytes
 	k.tail.restart(log.Base)
@@ -90,14 +93,25 @@ func New(o Options, log wal.Contents, preload *Preload) *Keeper {
 	return k
 }
 
-// known returns the checkpoint's files. A folder that cannot be listed has none.
-func (k *Keeper) known() []file {
-	k.listed.Do(func() { k.files.Store(new(k.folder.list())) })
-	return *k.files.Load()
+// list finds the files of earlier processes, unless that has been done. A failure is not taken for an empty folder, or Step would delete them.
+func (k *Keeper) list() error {
+	k.listing.Lock()
+	defer k.listing.Unlock()
+	if k.listed {
+		return nil
+	}
+	files, err := k.folder.list()
+	if k.listed = err == nil; k.listed {
+		k.files.Store(&files)
+	}
+	return err
 }
 
+// known returns the checkpoint's files, which are none until they have been listed.
+func (k *Keeper) known() []file { return *k.files.Load() }
+
 // DiskBytes returns the size of the files, which the keeper deletes if the disk runs short.
-func (k *Keeper) DiskBytes() int64 { return totalBytes(*k.files.Load()) }
+func (k *Keeper) DiskBytes() int64 { return totalBytes(k.known()) }
 
 // HeldBytes returns how much of the log is kept only for the checkpoint's sake.
 func (k *Keeper) HeldBytes() int64 {
@@ -134,8 +148,8 @@ func (l heldLog) Replace(base entry.Position, entries []*entry.Entry) error {
 
 func (l heldLog) Trim(through entry.Index) error {
 	through, behind := l.keeper.tail.trim(through)
-	if behind && !l.keeper.behind.Swap(true) {
-		l.keeper.options.Logger.Warn("the local disk is too slow for the checkpoint, so a restart will need the bucket until another is written")
+	if behind {
+		l.keeper.fail(errTooSlow)
 	}
 	return l.log.Trim(through)
 }

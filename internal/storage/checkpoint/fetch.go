@@ -37,6 +37,7 @@ func (k *Keeper) Fetch(node *archive.Archive) (stop func()) {
 	})
 	go func() {
 		defer close(f.result)
+		_ = k.list() // as the restore will, which reports any error
 		if _, found := newestBase(k.known(), math.MaxUint64); found {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -116,17 +117,22 @@ func totalWork(files []file) (work int64) {
 
 // A folder is where the files are. Its reads give up on a disk that hangs, and its writes wait.
 type folder struct {
-	fs    wal.FS
-	path  string
-	key   *crypt.Key
-	reads *wait.Disk
+	fs      wal.FS
+	path    string
+	key     *crypt.Key
+	reads   *wait.Disk
+	uncache func(path string) // or nil
 }
 
 // list returns the files, in order.
-func (d folder) list() (files []file) {
+func (d folder) list() (files []file, _ error) {
 	var names []string
-	if !d.reads.Try(func() { names, _ = d.fs.List(d.path) }) {
-		return nil
+	var err error
+	if !d.reads.Try(func() { names, err = d.fs.List(d.path) }) {
+		return nil, errHangs
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	for _, name := range names {
 		if f, ok := parseName(name); ok {
@@ -134,14 +140,19 @@ func (d folder) list() (files []file) {
 		}
 	}
 	slices.SortFunc(files, compareFiles)
-	return files
+	return files, nil
 }
 
 // read returns a file's sections, decrypted.
 func (d folder) read(f file) ([]byte, error) {
 	var data []byte
 	var err error
-	if !d.reads.Try(func() { data, err = d.fs.ReadFile(filepath.Join(d.path, f.name())) }) {
+	if path := filepath.Join(d.path, f.name()); !d.reads.Try(func() {
+		if d.uncache != nil {
+			d.uncache(path)
+		}
+		data, err = d.fs.ReadFile(path)
+	}) {
 		return nil, errHangs
 	}
 	if err != nil {

@@ -40,7 +40,10 @@ type Preload struct {
 func StartPreload(o Options, tip entry.Index) *Preload {
 	ctx, cancel := context.WithCancel(context.Background())
 	p, k := &Preload{cancel, make(chan loaded, 1)}, New(o, wal.Contents{}, nil)
-	go func() { p.result <- k.load(ctx, loaded{}, k.known(), stretch{}, tip) }()
+	go func() {
+		_ = k.list() // the restore tries again
+		p.result <- k.load(ctx, loaded{}, k.known(), stretch{}, tip)
+	}()
 	return p
 }
 
@@ -89,8 +92,12 @@ func (k *Keeper) candidate(ctx context.Context, m head.Manifest) *store.State {
 	for _, c := range m.Chunks {
 		flushed = append(flushed, c.After)
 	}
+	began := time.Now()
+	if err := k.list(); err != nil {
+		k.options.Logger.Warn("cannot list the checkpoint on the local disk", "error", err)
+	}
 	// In this order, an entry that moves to the trail meanwhile is seen twice, and is not missed.
-	began, tail, files := time.Now(), k.tail.settle(flushed), k.known()
+	tail, files := k.tail.settle(flushed), k.known()
 	var l loaded
 	if k.preload != nil {
 		if l, k.preload = k.preload.take(ctx), nil; l.mustStartOver(m.Tip.Index, files) {
@@ -221,9 +228,16 @@ func (r *loader) begin(files []file) (plan []file, err error) {
 }
 
 // read may run beside other calls, and so reads only what begin has set.
-func (r *loader) read(ctx context.Context, f file) (p piece, err error) {
-	if p.file = f; f.kind == metaFile || ctx.Err() != nil {
-		return p, ctx.Err()
+func (r *loader) read(ctx context.Context, f file) (piece, error) {
+	if ctx.Err() != nil {
+		return piece{}, ctx.Err()
+	}
+	return r.decode(f)
+}
+
+func (r *loader) decode(f file) (p piece, err error) {
+	if p.file = f; f.kind == metaFile {
+		return p, nil
 	}
 	data, err := r.folder.read(f)
 	switch {

@@ -82,7 +82,7 @@ func (r *rig) open() wal.Contents {
 	r.log, r.restored = log, false
 	r.keeper = New(Options{
 		FS: r.disk, DataDir: dataDir, Key: log.Key(), Parallelism: 4,
-		BatchBytes: batchBytes, HoldBytes: holdBytes, FileBytes: 500, WorkMin: 10 * fileWork,
+		BatchBytes: batchBytes, HoldBytes: holdBytes, FileBytes: 500, WorkMin: 10 * fileWork, ReadBack: func(string) {},
 	}, found, nil)
 	return found
 }
@@ -185,7 +185,7 @@ func (r *rig) wantHealed() {
 	r.T.Helper()
 	r.now = r.now.Add(restInterval)
 	r.settle(3)
-	if bytes, files := r.keeper.DiskBytes(), r.keeper.folder.list(); bytes != totalBytes(files) || len(files) != len(r.names("")) {
+	if bytes, files := r.keeper.DiskBytes(), archivetest.Must(r.keeper.folder.list()); bytes != totalBytes(files) || len(files) != len(r.names("")) {
 		r.T.Fatalf("it counts %d bytes, and has %v", bytes, r.names(""))
 	}
 	if !r.restart() {

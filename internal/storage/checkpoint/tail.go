@@ -16,6 +16,8 @@ type tail struct {
 	items     deque.Deque[item]
 	// settled is the last item that is known to be in the bucket or the backlog. Only those go to the trail.
 	settled entry.Index
+	// unlogged is the last item that the log has lost, by being written afresh.
+	unlogged entry.Index
 
 	gaps  uint64      // counts the lines that this process has begun
 	start entry.Index // what the last of them follows
@@ -77,7 +79,7 @@ func (t *tail) beginLine() { t.gaps, t.start = t.gaps+1, t.after.Index }
 // restart forgets every entry.
 func (t *tail) restart(after entry.Position) {
 	t.items.Truncate(0)
-	t.after, t.settled = after, after.Index
+	t.after, t.settled, t.unlogged = after, after.Index, 0
 	t.beginLine()
 }
 
@@ -101,7 +103,7 @@ func (t *tail) replace(base entry.Position, entries []*entry.Entry) {
 	defer t.mu.Unlock()
 	if t.contains(base) {
 		t.items.Truncate(int(base.Index - t.after.Index))
-		t.settled = base.Index
+		t.settled, t.unlogged = base.Index, base.Index
 		t.shed()
 	} else {
 		t.restart(base)
@@ -142,11 +144,11 @@ func (t *tail) settle(flushed []entry.Position) stretch {
 }
 
 // held returns the settled entries if they come to bytesMin, and otherwise none. It also returns them if some are
-// not flushed. Those are in the backlog, whose limits count on the log's being trimmed of them.
+// not flushed. Those are in the backlog, whose limits count on the log's being trimmed of them. Nor do those wait that the log has lost.
 func (t *tail) held(bytesMin int64, flushed entry.Index) stretch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.heldBytes() < bytesMin && t.settled <= flushed {
+	if t.heldBytes() < bytesMin && t.settled <= flushed && t.unlogged <= t.after.Index {
 		return t.copyThrough(t.after.Index)
 	}
 	return t.copyThrough(t.settled)
@@ -180,6 +182,12 @@ func (t *tail) doubt() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.beginLine()
+}
+
+func (t *tail) gapCount() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.gaps
 }
 
 func (t *tail) hold(bytes int64) {

@@ -64,7 +64,7 @@ type writer struct {
 
 	batchAt, checkAt, baseAt time.Time // not before
 	restUntil                time.Time // is zero unless it rests
-	failing                  bool      // that has been logged
+	readBack
 }
 
 // A draft is a base that is being written.
@@ -78,6 +78,8 @@ type draft struct {
 
 // Run steps until ctx ends. It leaves the disk and its core to others at least half of the time.
 func (k *Keeper) Run(ctx context.Context, n Node) {
+	k.steppedAt.Store(new(time.Now()))
+	_ = k.folder.fs.MakeDir(k.folder.path) // it marks a full node's disk, even without files. A write meets any error again
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		began := time.Now()
 		if k.Step(began, n) {
@@ -90,6 +92,7 @@ func (k *Keeper) Run(ctx context.Context, n Node) {
 
 // Step extends the trail and writes one file of a base, if those are due. It reports whether a base is unfinished.
 func (k *Keeper) Step(now time.Time, n Node) (more bool) {
+	k.steppedAt.Store(&now)
 	if !k.restUntil.IsZero() {
 		if now.Before(k.restUntil) {
 			k.makeRoom(n, n.SpareBytes() < 0)
@@ -99,10 +102,8 @@ func (k *Keeper) Step(now time.Time, n Node) (more bool) {
 		k.tail.hold(k.options.HoldBytes)
 	}
 	if err := k.step(now, n); err != nil {
-		if !k.failing {
-			k.options.Logger.Warn("cannot keep a checkpoint on the local disk, so a restart will need the bucket", "error", err)
-		}
-		k.draft, k.failing, k.restUntil = nil, true, now.Add(restInterval)
+		k.fail(err)
+		k.draft, k.restUntil = nil, now.Add(restInterval)
 		k.tail.hold(0)
 		k.tail.doubt()
 		k.makeRoom(n, errors.Is(err, errNoRoom) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
@@ -115,12 +116,18 @@ func (k *Keeper) Delete(n Node) { k.makeRoom(n, true) }
 
 // makeRoom deletes the checkpoint if the disk is short, unless the node may yet restore from it.
 func (k *Keeper) makeRoom(n Node, short bool) {
-	if short && n.State() != nil && len(k.known()) > 0 {
+	if short && n.State() != nil && k.list() == nil && len(k.known()) > 0 {
 		k.keepOnly(nil)
 	}
 }
 
 func (k *Keeper) step(now time.Time, n Node) error {
+	if err := k.list(); err != nil {
+		if n.State() == nil { // its restore may yet need the entries that a failure would let go
+			return nil
+		}
+		return err
+	}
 	if n.SpareBytes() < 0 {
 		return errNoRoom
 	}
@@ -142,7 +149,14 @@ func (k *Keeper) step(now time.Time, n Node) error {
 	if k.draft == nil && state != nil && state.Position().Index >= held.start && !now.Before(k.baseAt) && k.baseDue(n.Flushed(), now) {
 		k.draft = &draft{began: now, position: state.Position(), meta: state.AppendMeta(nil), keys: archive.AllKeys(state)}
 	}
-	return k.extendDraft(now, n)
+	if err := k.extendDraft(now, n); err != nil || state == nil {
+		return err
+	}
+	if base, found := newestBase(k.known(), math.MaxUint64); found && base.line == k.line {
+		k.based.Store(new(k.gaps))
+		k.readNext(now)
+	}
+	return nil
 }
 
 // settleIfIdle lets go of the last flush's entries. The log is trimmed only as it is written, so they would stay in memory until the next write.
@@ -238,8 +252,8 @@ func (k *Keeper) extendDraft(now time.Time, n Node) error {
 	}
 	took := now.Sub(d.began)
 	k.options.Logger.Debug("wrote a checkpoint", "at", d.position, "files", d.parts+1, "took", took.Round(time.Millisecond))
-	k.behind.Store(false)
-	k.draft, k.failing, k.baseAt = nil, false, now.Add(min(basePauses*took, restInterval))
+	k.failure.Store(nil)
+	k.draft, k.baseAt = nil, now.Add(min(basePauses*took, restInterval))
 	return nil
 }
 

@@ -86,9 +86,10 @@ func (s *Spool) Add(piece []byte) error {
 		if err := s.scratch.checkRoom(int64(len(piece))); err != nil {
 			return err
 		}
-		_, err := s.file.Write(piece)
-		writeback.Start(s.file, offset, int64(len(piece))) // or the log's syncs would wait behind gigabytes
-		return err
+		if _, err := s.file.Write(piece); err != nil {
+			return err
+		}
+		return writeback.Start(s.file, offset, int64(len(piece))) // or the log's syncs would wait behind gigabytes
 	})
 }
 

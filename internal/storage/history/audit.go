@@ -41,8 +41,8 @@ type audit struct {
 	passed     atomic.Int64
 	unreadable atomic.Int64 // how many were still in doubt after the last refill
 
-	marked  int64 // skips as of the last marking
-	full    bool  // the last refill ran out of room, and every marking will find values missing
+	marked  int64       // skips as of the last marking
+	full    atomic.Bool // the last refill ran out of room, and every marking will find values missing
 	doubted []*entry.KeyValue
 
 	refused   atomic.Bool // since the last marking began, the cache had no room for a recent record's value
@@ -129,7 +129,7 @@ func (a *audit) lacking() bool { return a.passed.Load() != a.skips.Load() }
 // doubt takes in what a marking found missing, which began after so many skips.
 func (h *History) doubt(missing []*entry.KeyValue, skips int64) {
 	a := &h.audit
-	if h.options.Audit && (!a.full || skips != a.marked) {
+	if h.options.Audit && (!a.full.Load() || skips != a.marked) {
 		a.doubted = missing
 	}
 	if skips != a.marked { // the new state shares nothing with the old
@@ -150,7 +150,7 @@ func (h *History) settleDoubts(ctx context.Context, missing []*entry.KeyValue, e
 		return err
 	}
 	if err == nil || err == errCacheFull {
-		a.full = err != nil
+		a.full.Store(err != nil)
 	}
 	unread := h.unread(missing)
 	if err == errCacheFull && len(unread) > 0 {

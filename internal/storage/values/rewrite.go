@@ -26,7 +26,7 @@ func (c *Cache) rewrite(ctx context.Context, segments []*segment, live map[uint3
 		return true
 	})
 
-	r := rewriter{writer: writer{cache: c, freeBytesMin: sweepFreeBytesMin}, pace: pace{cache: c, began: time.Now(), resumedAt: time.Now()}}
+	r := rewriter{writer: writer{cache: c, freeBytesMin: sweepFreeBytesMin}, pace: pace{cache: c, began: time.Now(), resumedAt: time.Now()}, failedWrites: c.failedWrites.Load()}
 	defer r.writer.seal()
 	for _, s := range segments {
 		r.pace.total += live[s.number] + deletionWork(s)
@@ -50,15 +50,19 @@ func (c *Cache) rewrite(ctx context.Context, segments []*segment, live map[uint3
 
 // A rewriter is a writer that keeps a pace.
 type rewriter struct {
-	writer writer
-	pace   pace
-	buffer []byte
+	writer       writer
+	pace         pace
+	buffer       []byte
+	failedWrites int64 // the cache's, as it began
 }
 
 // delete removes segments whose survivors have been moved, once the copies are durable.
 func (r *rewriter) delete(ctx context.Context, emptied []*segment) {
-	if len(emptied) > 0 {
-		r.writer.cache.syncFiles()
+	if len(emptied) == 0 {
+		return
+	}
+	if r.writer.cache.syncFiles(); r.writer.cache.failedWrites.Load() != r.failedWrites {
+		return
 	}
 	for _, s := range emptied {
 		r.writer.cache.remove(s)

@@ -48,6 +48,7 @@ type segment struct {
 	sealed    atomic.Bool
 	sealedAt  atomic.Int64 // by Cache.clock
 	doubted   atomic.Bool  // it has lost a record since the last marking began
+	spoiled   atomic.Bool  // a write to it has failed, so its records may be only in the kernel's memory
 	cutTo     atomic.Int64 // its size when it was last found too short
 }
 
@@ -356,6 +357,16 @@ func (c *Cache) check() {
 			}
 			return true
 		})
+	}
+}
+
+// writeFailed has the next marking read s, which may be nil, and its sweep move what is sound to another segment.
+func (c *Cache) writeFailed(s *segment, err error) {
+	if c.diskFailed(err); s != nil {
+		c.failedWrites.Add(1)
+		s.spoiled.Store(true)
+		s.doubted.Store(true)
+		c.due.Store(true)
 	}
 }
 

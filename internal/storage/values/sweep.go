@@ -146,7 +146,7 @@ func (c *Cache) worthCleaning(segments []*segment, live map[uint32]int64) (chose
 	excess -= max(allowed, liveBytes/shortDivisor, c.slackBytes()/2)
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(worth(b), worth(a)) })
 	for _, s := range segments {
-		if excess > 0 || live[s.number] < liveBytesMin {
+		if excess > 0 || live[s.number] < liveBytesMin || s.spoiled.Load() {
 			chosen = append(chosen, s)
 			excess -= garbage(s)
 		}

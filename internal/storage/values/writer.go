@@ -156,12 +156,12 @@ func (w *writer) flush() bool {
 	err := w.write()
 	w.sources, w.lengths, w.records = w.sources[:0], w.lengths[:0], w.records[:0]
 	if err != nil {
-		w.cache.diskFailed(err)
+		w.cache.writeFailed(w.segment, err)
 	}
 	if err != nil || w.segment.written.Load() > segmentBytes-pieceBytes {
-		w.seal()
+		return w.seal() && err == nil
 	}
-	return err == nil
+	return true
 }
 
 func (w *writer) write() (err error) {
@@ -205,16 +205,18 @@ func (w *writer) write() (err error) {
 }
 
 // seal ends the present segment, if there is one.
-func (w *writer) seal() {
+func (w *writer) seal() bool {
 	s := w.segment
 	if s == nil {
-		return
+		return true
 	}
-	writeback.Start(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
-	writeback.Start(w.list, 0, 0)
-	_ = w.list.Close()
+	err := errors.Join(writeback.Start(w.file, s.written.Load()/pieceBytes*pieceBytes, 0), writeback.Start(w.list, 0, 0), w.list.Close())
+	if err != nil && w.cache.segment(s.number) != nil { // or else it has been dropped, and its file closed
+		w.cache.writeFailed(s, err)
+	}
 	s.release(w.file)
 	w.segment, w.file, w.list = nil, nil, nil
 	s.sealedAt.Store(w.cache.clock.Load())
 	s.sealed.Store(true)
+	return !s.spoiled.Load()
 }

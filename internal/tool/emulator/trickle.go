@@ -74,6 +74,6 @@ func (u unwrittenFile) write(ctx context.Context) {
 	}
 	defer file.Close()
 	for at := int64(0); at < u.bytes && ctx.Err() == nil; at += writeback.PieceBytes {
-		writeback.Start(file, at, writeback.PieceBytes)
+		_ = writeback.Start(file, at, writeback.PieceBytes) // its put was answered long ago, and promised no sync
 	}
 }
