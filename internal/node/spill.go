@@ -2,9 +2,9 @@ package node
 
 import (
 	"context"
-	"iter"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -94,15 +94,17 @@ func (m *member) logReserveBytes() int64 {
 
 // mendSpill replaces the files that readers have found damaged. The bucket may not have their entries for hours.
 func (m *member) mendSpill(ctx context.Context) {
-	m.archive.MendSpill(func(c head.Chunk) iter.Seq[[]entry.Record] {
-		return func(yield func([]entry.Record) bool) {
-			for _, name := range (*calls)(m).Names() {
-				if records := loan.Records(ctx, m.archive, c, m.askLender(name)); records != nil && !yield(records) {
-					return
-				}
-			}
-		}
-	})
+	if m.archive.SpillDamage() == nil {
+		return
+	}
+	names := (*calls)(m).Names()
+	silent := slices.ContainsFunc(m.head.Load().Voters, func(v head.Member) bool { return v.Name != m.Name && !slices.Contains(names, v.Name) })
+	// This node's own memory may still have the records.
+	lenders := []loan.Ask{func(ctx context.Context, question []byte) ([]byte, error) { return m.lender.Answer(ctx, question), nil }}
+	for _, name := range names {
+		lenders = append(lenders, m.askLender(name))
+	}
+	loan.Mend(ctx, m.archive, lenders, !silent)
 }
 
 // trimRemains deletes what was kept of a damaged log, as far as the bucket holds it.

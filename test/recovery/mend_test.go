@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +12,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
@@ -65,6 +69,48 @@ func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
 		t.Fatalf("the watch ended with %v", err)
 	}
 	s.awaitMention(s.leader, named)
+}
+
+func TestWritesThatAreDamagedInEveryBacklogCostNoKeyAfterACrash(t *testing.T) {
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000", "--flush-interval", "1s")
+	reconnect := s.cutFromBucket()
+	want := append([]string{"flushed"}, s.putUntilSpilled(s.leader, "k")...)
+	for _, n := range s.Nodes() {
+		s.awaitTrailThrough(n, 40)
+		n.Pause()
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+		files, err := filepath.Glob(filepath.Join(n.DataDir, archive.SpillDir, "chunks*"))
+		s.must(err)
+		for _, file := range files[5:9] { // the nodes' chunks need not end alike
+			data, err := os.ReadFile(file)
+			s.must(err)
+			data[binary.LittleEndian.Uint64(data[len(data)-8:])-1] ^= 1 // in its last block of records
+			s.must(os.WriteFile(file, data, 0o600))
+		}
+	}
+	reconnect()
+	for _, n := range s.Nodes() {
+		s.must(n.Start())
+	}
+	_, err := s.AwaitHead(s.ctx, "a snapshot past the damage", func(h head.Head) bool { return h.NewestSnapshot().At.Revision > int64(len(want)) })
+	s.must(err)
+	s.requireKeys(s.leader, want...)
+}
+
+// awaitTrailThrough waits until a node's checkpoint has an entry.
+func (s *scene) awaitTrailThrough(n *cluster.Node, index int) {
+	s.must(cluster.Await(s.ctx, "the checkpoint", func(context.Context) error {
+		files, _ := os.ReadDir(filepath.Join(n.DataDir, checkpoint.Dir))
+		for _, f := range files {
+			var line, at int
+			if _, err := fmt.Sscanf(f.Name(), "%d-%d", &line, &at); err == nil && at >= index {
+				return nil
+			}
+		}
+		return fmt.Errorf("it has %v", files)
+	}))
 }
 
 func TestAFollowerCatchesUpInAnOutageThoughNoNodeCanMendTheBacklog(t *testing.T) {

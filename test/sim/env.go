@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -195,10 +196,10 @@ func (p *process) Restore(from *store.State, done func(*store.State, head.Versio
 		if p.dead {
 			return
 		}
-		if err != nil {
+		if err != nil && !(p.node.damaged && errors.Is(err, codec.ErrCorrupt)) {
 			p.w.fail("%v cannot restore from a bucket that nobody damaged: %v", p.self, err)
 		}
-		p.do(fromBucket, func() { done(state, v, nil) })
+		p.do(fromBucket, func() { done(state, v, err) })
 	})
 }
 

@@ -197,3 +197,16 @@ func (p *process) findWithoutCache(id entry.ValueID) ([]byte, bool) {
 	}
 	return nil, false
 }
+
+// mendSpill runs until the files that were damaged at the start are sound, or flushed.
+func (p *process) mendSpill() {
+	for p.archive.SpillDamage() != nil && p.sleep(p.ctx, second) == nil {
+		var lenders []loan.Ask
+		for _, n := range p.w.nodes {
+			if q := n.process; q != nil && q != p && q.replica != nil {
+				lenders = append(lenders, func(_ context.Context, question []byte) ([]byte, error) { return p.call(q, question) })
+			}
+		}
+		loan.Mend(p.ctx, p.archive, lenders, false)
+	}
+}

@@ -149,6 +149,23 @@ func TestASpilledTailSurvivesABlackout(t *testing.T) {
 	}
 }
 
+func TestNodesThatAllStartWithADamagedFileMendEachOther(t *testing.T) {
+	tellWithOutageLease(t, spillPlan(3), func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.spillFor(12 * second)
+		for i, n := range w.nodes {
+			n.losePower()
+			n.disk.WriteFile(n.spillFiles()[1+len(n.spillFiles())*i/4], nil)
+			n.damaged = true
+		}
+		heal()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.awaitDrained()
+	})
+}
+
 // Nothing in the spill shows that a file at either end is missing, so the log's base must.
 func TestADiskThatLacksSpilledEntriesVouchesForNothing(t *testing.T) {
 	tellWithOutageLease(t, spillPlan(3), func(w *world) {

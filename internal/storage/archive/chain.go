@@ -105,7 +105,7 @@ func (a *Archive) Kinship(ctx context.Context, m head.Manifest, p entry.Position
 			err = a.VisitChunk(ctx, c, func(r entry.Record) { compare(r.Position) })
 		}
 	}
-	if IsDamage(err) || errors.Is(err, ErrGone) {
+	if IsDamage(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, ErrGone) {
 		return Unproven, nil
 	}
 	return k, err

@@ -122,13 +122,7 @@ func (a *Archive) knownHarm() (found damageSet) {
 
 func (a *Archive) damaged(object string, cause error) error {
 	if isSpilled(object) {
-		if s := a.opts.Spill; s != nil {
-			if failures, _ := s.damaged.LoadOrStore(object, 0); failures.(int) >= mendTries {
-				cause = fmt.Errorf("%w, and %w", cause, ErrUnmended)
-			}
-		}
-		// Other nodes have those entries, and the bucket soon will. So a reader is to try again, and not to take them for lost.
-		return fmt.Errorf("%s/%s in the data directory is damaged: %w", SpillDir, spillFile(object), cause)
+		return a.opts.Spill.noteDamage(object, cause)
 	}
 	a.ReportDamage(object)
 	if a.opts.Damaged != nil {

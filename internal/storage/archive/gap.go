@@ -15,10 +15,13 @@ import (
 // If an index and one of its chunks are both lost, not even the chunk's name is known. Rebuilt indexes
 // then list a gap: a chunk of epoch 0, which no leader has, over the entries that cannot be accounted for.
 // Its object never exists, so to readers and to the keeper it is one more chunk that is missing.
+// A leader names one too, in place of a file of the backlog that is damaged on every node.
 
 func gap(cluster uint64, after, last entry.Position, wall int64) head.Chunk {
 	return head.Chunk{Cluster: cluster, After: after, Last: last, Wall: wall, Bytes: 1 + trailerBytes}
 }
+
+func isGap(c head.Chunk) bool { return c.Epoch == 0 }
 
 // withGaps is withoutIndexes for all that h retains, and bridges what is lost.
 //
@@ -43,7 +46,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 		known = append(known, x.Last)
 		switch t, err := a.table(ctx, source{index: x}); {
 		case err == nil: // it knows the names of its own lost chunks
-			found = append(found, slices.DeleteFunc(t.chunkList(), func(c head.Chunk) bool { return c.Epoch == 0 })...)
+			found = append(found, slices.DeleteFunc(t.chunkList(), isGap)...)
 		case !IsDamage(err):
 			return m, err
 		}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -31,16 +30,11 @@ const (
 	spillEpoch entry.Epoch = math.MaxInt64
 	// spillSyncBytes are written at a time, so that a sync of the local log never waits behind more.
 	spillSyncBytes = 512 << 10
-	// mendTries outlast a moment in which no other node answers.
-	mendTries = 5
 )
 
 // ErrSpillTrimmed says that a spilled chunk was deleted while it was being read, because the
 // bucket now has its entries. Read them there.
 var ErrSpillTrimmed = errors.New("the spilled chunk has been flushed and deleted")
-
-// ErrUnmended comes with the damage to a spilled chunk once mendTries have failed. Only the bucket may end that.
-var ErrUnmended = errors.New("it could not be mended from another node")
 
 var errDiskHangs = errors.New("the disk that has the backlog does not answer")
 
@@ -48,7 +42,7 @@ var errDiskHangs = errors.New("the disk that has the backlog does not answer")
 // bucket lacks. An Archive reads them like any other chunks, given the manifest from Spilled.
 //
 // Unlike the disk cache, a spill is durable, because the local log is trimmed of the entries that
-// it holds. Damage to it is therefore damage to the log. It is safe for concurrent use.
+// it holds. mend.go deals with damage to it. It is safe for concurrent use.
 type Spill struct {
 	fs     wal.FS
 	dir    string
@@ -56,9 +50,9 @@ type Spill struct {
 	chunks atomic.Pointer[[]head.Chunk] // elements are never modified; each has a durable file
 
 	remains atomic.Pointer[[]piece] // see remains.go
-	broken  []string                // the files in which Load found a hole, until they join the remains
+	broken  []string                // the files that Load could not put in a row, until they join the remains
 
-	damaged sync.Map // from each object that a reader has found so, to how often MendSpill has failed at it
+	damaged sync.Map // from each object that a reader has found so, to its failedMends
 
 	// A disk may take reads while its writes hang.
 	reads, deletes wait.Disk
@@ -100,60 +94,6 @@ func spilledObject(file string) string { return strings.ReplaceAll(file, "_", "/
 func isSpilled(object string) bool {
 	name, ok := objname.Parse(object)
 	return ok && name.Kind == objname.ChunksPrefix && name.Writer == spillEpoch
-}
-
-// Load finds the chunks that an earlier process spilled, and checks every byte of them. OpenLog
-// calls it. After an error the spill is empty.
-func (s *Spill) Load() error {
-	files, err := s.fs.List(s.dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	s.broken = slices.DeleteFunc(files, func(file string) bool { return !isSpilled(spilledObject(file)) })
-	if len(s.broken) == 0 {
-		return nil
-	}
-	var chunks []head.Chunk
-	for _, file := range s.broken {
-		c, err := s.check(s.dir, file)
-		if n := len(chunks); err == nil && n > 0 && chunks[n-1].Last != c.After {
-			err = fmt.Errorf("%w: it does not follow %v", codec.ErrCorrupt, chunks[n-1].Last)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", filepath.Join(SpillDir, file), err)
-		}
-		chunks = append(chunks, c)
-	}
-	// A process that was killed may have left the last name in the page cache only.
-	if err := s.fs.SyncDir(s.dir); err != nil {
-		return err
-	}
-	s.broken = nil
-	s.set(chunks)
-	return nil
-}
-
-func (s *Spill) check(dir, file string) (head.Chunk, error) {
-	data, err := s.fs.ReadFile(filepath.Join(dir, file))
-	if err != nil {
-		return head.Chunk{}, err
-	}
-	return describeObject(s.keys, spilledObject(file), data)
-}
-
-// describeObject checks all of a chunk's object, and returns what its footer says.
-func describeObject(keys *crypt.Ring, name string, data []byte) (head.Chunk, error) {
-	sections, err := splitSections(keys, name, 0, data[:max(0, len(data)-trailerBytes)])
-	if err != nil {
-		return head.Chunk{}, err
-	}
-	footer, err := decodeFooter(sections[max(0, len(sections)-footerSections):], int64(len(data)))
-	if err != nil {
-		return head.Chunk{}, err
-	}
-	return footer.chunks[0].Chunk, nil
 }
 
 // Resume keeps the loaded chunks that continue h's history, and returns them. It deletes the rest.

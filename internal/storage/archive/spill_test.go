@@ -54,18 +54,21 @@ func TestASpillKeepsAllThatItConfirmedThroughFailuresAndCrashes(t *testing.T) {
 	}
 }
 
-func TestADamagedOrMissingSpilledChunkIsFound(t *testing.T) {
-	for name, spoil := range map[string]func(disk *memfs.FS, file string){
-		"missing":   func(disk *memfs.FS, file string) { _ = disk.Remove(file) },
-		"truncated": func(disk *memfs.FS, file string) { disk.WriteFile(file, Must(disk.ReadFile(file))[:100]) },
-		"flipped": func(disk *memfs.FS, file string) {
-			data := Must(disk.ReadFile(file))
-			data[20] ^= 1
-			disk.WriteFile(file, data)
-		},
+func TestASpillWhoseFilesCannotBePutInARowIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(disk *memfs.FS, files []string){
+		"one is missing":   func(disk *memfs.FS, files []string) { _ = disk.Remove(files[1]) },
+		"the first is cut": func(disk *memfs.FS, files []string) { disk.WriteFile(files[0], nil) },
+		"the last is cut":  func(disk *memfs.FS, files []string) { disk.WriteFile(files[3], nil) },
+		"two are cut":      func(disk *memfs.FS, files []string) { disk.WriteFile(files[1], nil); disk.WriteFile(files[2], nil) },
+		"one of each":      func(disk *memfs.FS, files []string) { disk.WriteFile(files[1], nil); _ = disk.Remove(files[2]) },
 	} {
-		_, disk := NewSpillingLeader(t)
-		spoil(disk, path.Join(spillDir, Must(disk.List(spillDir))[1]))
+		l, disk := NewSpillingLeader(t)
+		Must(0, l.Spill())
+		files := Must(disk.List(spillDir))
+		for i, file := range files {
+			files[i] = path.Join(spillDir, file)
+		}
+		spoil(disk, files)
 		if err := NewSpill(disk, "data", nil).Load(); !errors.Is(err, codec.ErrCorrupt) {
 			t.Errorf("%s: got %v", name, err)
 		}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -81,52 +79,6 @@ func (a *Archive) SpillChunks(cluster uint64, after entry.Position, chunks [][]e
 	return written, err
 }
 
-// MendSpill writes anew the spilled chunks that were found damaged, as far as other nodes have copies of their records.
-func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record]) {
-	s := a.opts.Spill
-	for object, failures := range s.damaged.Range {
-		if a.mendSpilled(object.(string), copies) {
-			s.damaged.Delete(object)
-		} else {
-			s.damaged.Store(object, failures.(int)+1)
-		}
-	}
-}
-
-// mendSpilled reports whether the object is sound now, or has left the spill.
-func (a *Archive) mendSpilled(object string, copies func(head.Chunk) iter.Seq[[]entry.Record]) bool {
-	name, _ := objname.Parse(object)
-	rest := endingAfter(a.opts.Spill.Chunks(), name.Last-1)
-	if len(rest) == 0 || objname.Chunk(rest[0]) != object {
-		return true
-	}
-	var records []entry.Record
-	for records = range copies(rest[0]) {
-		// Any will do, but a watch may have to wait for the bucket if it wants a previous value that is lacking.
-		if lacking := omitted(records); lacking == 0 || lacking == rest[0].Omitted {
-			break
-		}
-	}
-	if records == nil || a.opts.Spill.replace(rest[0], records, a.opts.BlockBytes) != nil {
-		return false
-	}
-	a.tables.remove(object)
-	a.opts.Logger.Warn("mended a damaged file of the backlog from another node's copy", "file", spillFile(object))
-	return true
-}
-
-// SpillDamage names the newest spilled chunk that is known to be damaged, or returns nil.
-func (a *Archive) SpillDamage() error {
-	var newest string
-	for object := range a.opts.Spill.damaged.Range {
-		newest = max(newest, object.(string))
-	}
-	if newest == "" {
-		return nil
-	}
-	return fmt.Errorf("%s/%s in the data directory is damaged", SpillDir, spillFile(newest))
-}
-
 // ChunkRecords returns c's records after an index.
 func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
 	if c.Inline == "" {
@@ -140,17 +92,28 @@ func (a *Archive) ChunkRecords(ctx context.Context, c head.Chunk, after entry.In
 	return slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index <= after }), err
 }
 
-// PutSpilled is BuildSpilled and Put.
+// PutSpilled makes one attempt to upload the records of a spilled chunk that follow after.
 func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (head.Chunk, error) {
-	b, err := a.BuildSpilled(ctx, epoch, after, c)
+	b, err := a.repackSpilled(ctx, epoch, after, c)
 	if err != nil {
 		return head.Chunk{}, err
 	}
 	return b.Put(ctx)
 }
 
-// BuildSpilled is BuildChunk for the records of a spilled chunk that follow after.
+// BuildSpilled is a leader's BuildChunk for the records of a spilled chunk that follow after.
+// If no node has them any more it returns a gap, so that those which follow can reach the bucket.
 func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
+	b, err := a.repackSpilled(ctx, epoch, after, c)
+	if !errors.Is(err, errNoCopy) {
+		return b, err
+	}
+	lost := gap(c.Cluster, after, c.Last, c.Wall)
+	_ = a.damaged(objname.Chunk(lost), err) // which brings about a snapshot past it
+	return &BuiltChunk{archive: a, footer: &table{chunks: []layout{{Chunk: lost}}}}, nil
+}
+
+func (a *Archive) repackSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
 	if after != c.After {
 		records, err := a.RecordsBetween(ctx, c, after, c.Last.Index)
 		if err != nil {

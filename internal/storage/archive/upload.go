@@ -38,6 +38,9 @@ func (b *BuiltChunk) Chunk() head.Chunk { return b.footer.chunks[0].Chunk }
 // Put makes one attempt to upload b, and must be the last use of it.
 func (b *BuiltChunk) Put(ctx context.Context) (head.Chunk, error) {
 	a, c, object := b.archive, b.Chunk(), b.packer.object
+	if isGap(c) {
+		return c, nil
+	}
 	// The rest of the packer is larger than the object, and the next chunk need not wait seconds for it.
 	if 2*len(object) < cap(object) {
 		object = bytes.Clone(object)

@@ -75,6 +75,9 @@ func (k *Keeper) Restore(ctx context.Context, a *archive.Archive, known head.Man
 	if from != nil {
 		return a.Restore(ctx, from)
 	}
+	if from = k.pastDamage(ctx, a, known); from != nil {
+		return a.Restore(ctx, from)
+	}
 	var reached entry.Index
 	if from = cmp.Or(k.candidate(ctx, known), k.fetched(ctx)); from != nil {
 		reached = from.Position().Index
@@ -84,6 +87,21 @@ func (k *Keeper) Restore(ctx context.Context, a *archive.Archive, known head.Man
 		return a.Restore(ctx, nil)
 	}
 	return state, v, err
+}
+
+// pastDamage returns nil unless the backlog is damaged, and the disk has a state that is shown to be on it. No node may
+// have a sound copy of the damaged file, and then only a checkpoint leads past it.
+func (k *Keeper) pastDamage(ctx context.Context, a *archive.Archive, known head.Manifest) *store.State {
+	spilled := a.Spilled()
+	if a.SpillDamage() == nil || spilled.Tip.Index <= known.Tip.Index {
+		return nil
+	}
+	if state := k.candidate(ctx, spilled); state != nil && state.Position().Index > known.Tip.Index {
+		if kinship, _ := a.Kinship(ctx, spilled, state.Position()); kinship == archive.OnHistory {
+			return state
+		}
+	}
+	return nil
 }
 
 // candidate returns the furthest state on the disk that is not past m's tip, or nil. It may be of another history.

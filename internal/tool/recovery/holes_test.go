@@ -81,9 +81,13 @@ func (h *holder) flip(file string, at int) {
 	h.disk.WriteFile(file, data)
 }
 
+// stray is a file that has no place in a backlog. A start that finds it makes remains of all the others.
+const stray = "chunks_0000000000000007_9000000000000000-9000000000000000.0000000000000000.e9223372036854775807"
+
 func (h *holder) spoilChunk(n int) {
 	dir := path.Join("data", archive.SpillDir)
 	h.flip(path.Join(dir, Must(h.disk.List(dir))[n]), 20)
+	h.disk.WriteFile(path.Join(dir, stray), nil)
 }
 
 func (h *holder) spoilBatch(n int) {
@@ -159,6 +163,7 @@ func TestARecoveryKeepsEveryWriteThatIsSoundOnSomeDisk(t *testing.T) {
 				t.Fatalf("the history lacks %v: %v\n%s", l.State().Position(), err, p)
 			}
 			passedBy, err := a.archive.TrimRemains(l.Ctx, &h)
+			_ = a.disk.Remove(path.Join("data", archive.RemainsDir, stray))
 			if left := Must(a.disk.List("data/" + archive.RemainsDir)); err != nil || len(passedBy) > 0 || len(left) > 2 {
 				t.Errorf("more than the damaged files are left: %v, %v", left, err)
 			}
