@@ -291,17 +291,41 @@ func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 	if err := messages.Decode(&message); err != nil {
 		return err
 	}
-	// Each message in a list begins with a brace, an operation has two, and base64 has none.
-	if decoded := int64(bytes.Count(message, []byte("{"))) * grpcserver.ItemBytes / 2; decoded > grpcserver.DecodedBytesFree {
+	if decoded := decodedBytes(message); decoded > grpcserver.DecodedBytesFree {
 		if err := b.reserve(decoded); err != nil {
 			b.refuse(err)
 			return err
 		}
 	}
 	// c.Unmarshal would look for the end of the message once more, which takes longer than to parse it.
-	unmarshal := func() error { return c.UnmarshalOptions.Unmarshal(message, v.(proto.Message)) }
+	unmarshal := func() error {
+		if m, ok := v.(proto.Message); ok {
+			return c.UnmarshalOptions.Unmarshal(message, m)
+		}
+		return json.Unmarshal(message, v)
+	}
 	if len(message) < grpcserver.QueuedBytesMin {
 		return unmarshal()
 	}
 	return b.account.Do(b.ctx, quota.Decoding, 1, unmarshal)
+}
+
+// decodedBytes is grpcserver.DecodedBytes for well-formed JSON, whose decoder takes twice the stack.
+func decodedBytes(message []byte) int64 {
+	// Each message in a list begins with a brace, an operation has two, and base64 has none.
+	braces, deepest := bytes.Count(message, []byte("{")), 0
+	for i, depth, quoted := 0, 0, false; braces > grpcserver.LevelsFree && i < len(message); i++ {
+		switch c := message[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == '{' && !quoted:
+			depth++
+			deepest = max(deepest, depth)
+		case c == '}' && !quoted:
+			depth--
+		}
+	}
+	return int64(braces)*grpcserver.ItemBytes/2 + 2*grpcserver.LevelBytes*int64(max(deepest-grpcserver.LevelsFree, 0))
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strconv"
 
@@ -10,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -30,12 +30,14 @@ func registerResolveHandler(_ context.Context, api *runtime.ServeMux, conn *grpc
 			fail(err)
 			return
 		}
-		body, revision := new(structpb.Struct), new(wrapperspb.Int64Value)
-		if err := in.NewDecoder(r.Body).Decode(body); err != nil {
+		var body struct{ ID json.RawMessage }
+		if err := in.NewDecoder(r.Body).Decode(&body); err != nil {
 			fail(status.Errorf(codes.InvalidArgument, `cairn: the body is not {"id": "..."}: %v`, err))
 			return
 		}
-		if err := conn.Invoke(ctx, requestid.ResolvePath, wrapperspb.String(body.Fields["id"].GetStringValue()), revision); err != nil {
+		id, revision := new(wrapperspb.StringValue), new(wrapperspb.Int64Value)
+		_ = json.Unmarshal(body.ID, &id.Value) // anything but text gets the error for an empty id, which says what one is
+		if err := conn.Invoke(ctx, requestid.ResolvePath, id, revision); err != nil {
 			fail(err)
 			return
 		}

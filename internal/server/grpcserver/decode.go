@@ -11,32 +11,40 @@ import (
 )
 
 // An item of a list takes as little as two bytes on the wire, and a hundred times that once it is decoded. So a
-// request is charged for its lists before it is decoded, and until it is let go of.
+// request is charged for its lists, and for its depth, before it is decoded, and until it is let go of.
 const (
 	// ItemBytes is about what a message in a list takes, such as a compare or an operation, beside its keys and values.
 	ItemBytes = 256
 	// scalarBytes is the most that any other item takes.
 	scalarBytes = 24
+	// LevelBytes is what a message within a message adds to the stack of a goroutine that decodes or encodes it,
+	// and that may then wait. The first LevelsFree are left to the limit on streams.
+	LevelBytes = 1 << 10
+	LevelsFree = 16
 	// DecodedBytesFree are left to the limit on streams.
 	DecodedBytesFree = 16 * ItemBytes
 )
 
 // DecodedBytes returns what decoding a message into m is charged, beside its bytes.
 func DecodedBytes(encoded []byte, m proto.Message) int64 {
-	if n := listBytes(encoded, m.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit); n > DecodedBytesFree {
+	n, levels := listBytes(encoded, m.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
+	if n += LevelBytes * int64(max(levels-LevelsFree, 0)); n > DecodedBytesFree {
 		return n
 	}
 	return 0
 }
 
-// listBytes stops where decoding would fail.
-func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int64) {
+// listBytes also returns how deep the message goes. It stops where decoding would fail.
+func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int64, levels int) {
 	for fields := d.Fields(); len(b) > 0 && depth >= 0; {
 		number, kind, size := protowire.ConsumeField(b)
 		if size < 0 {
 			break
 		}
 		whole, f := b[:size], fields.ByNumber(number)
+		if kind == protowire.StartGroupType { // no client sends one, so it is taken to be as deep as it could be
+			levels = max(levels, min(size/2, protowire.DefaultRecursionLimit))
+		}
 		if b = b[size:]; f == nil {
 			continue
 		}
@@ -46,7 +54,8 @@ func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int
 			content, _ = protowire.ConsumeBytes(whole[tag:])
 		}
 		if f.Message() != nil {
-			total += listBytes(content, f.Message(), depth-1)
+			n, within := listBytes(content, f.Message(), depth-1)
+			total, levels = total+n, max(levels, within+1)
 		}
 		switch {
 		case !f.IsList():
@@ -58,7 +67,7 @@ func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int
 			total += scalarBytes * int64(max(len(content), 1))
 		}
 	}
-	return total
+	return total, levels
 }
 
 // decode decodes the message that was last received.

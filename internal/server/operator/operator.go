@@ -19,6 +19,9 @@ import (
 // Service is the service's name.
 const Service = "cairn.Operator"
 
+// requestBytesMax is far more than a command needs. Nobody is charged for what a request decodes to, or for the errors that quote it.
+const requestBytesMax = 32 << 10
+
 // A Method is the name of one of the service's methods.
 type Method[Request, Response any] string
 
@@ -58,7 +61,11 @@ func (m Method[Request, Response]) Call(ctx context.Context, conn grpc.ClientCon
 func (m Method[Request, Response]) ServedBy(serve func(context.Context, Request) (Response, error)) grpc.MethodDesc {
 	handle := func(ctx context.Context, encoded any) (any, error) {
 		var r Request
-		err := json.Unmarshal(encoded.(*wrapperspb.BytesValue).Value, &r)
+		text := encoded.(*wrapperspb.BytesValue).Value
+		if len(text) > requestBytesMax {
+			return nil, grpcstatus.Errorf(codes.InvalidArgument, "cairn: a request to %s may have %d bytes at most", m, requestBytesMax)
+		}
+		err := json.Unmarshal(text, &r)
 		if v, checked := any(r).(interface{ Validate() error }); checked && err == nil {
 			err = v.Validate()
 		}

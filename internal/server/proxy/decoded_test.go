@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -30,10 +32,19 @@ func TestAProxyChargesARequestForWhatItDecodesTo(t *testing.T) {
 	txn := func(r *pb.TxnRequest) func(context.Context) error {
 		return func(ctx context.Context) error { _, err := pb.NewKVClient(conn).Txn(ctx, r); return err }
 	}
+	deep := new(pb.TxnRequest)
+	for range 300 {
+		deep = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: deep}}}}
+	}
+	grouped := new(pb.TxnRequest)
+	grouped.ProtoReflect().SetUnknown(slices.Concat(
+		bytes.Repeat(protowire.AppendTag(nil, 15, protowire.StartGroupType), 5000), bytes.Repeat(protowire.AppendTag(nil, 15, protowire.EndGroupType), 5000)))
 	for name, call := range map[string]func(context.Context) error{
 		"within a frame": txn(compares(1500)),
 		"large":          txn(compares(20_000)),
 		"nested":         txn(&pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: compares(1500)}}}}),
+		"deep":           txn(deep),
+		"deep in groups": txn(grouped),
 		"of strings": func(ctx context.Context) error {
 			_, err := pb.NewClusterClient(conn).MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: make([]string, 20_000)})
 			return err
@@ -47,9 +58,13 @@ func TestAProxyChargesARequestForWhatItDecodesTo(t *testing.T) {
 	for range 20 {
 		must(t, txn(compares(128))(t.Context()))
 	}
-	// This is malformed too, so only the gateway's own charge, before it decodes, gives that status.
-	body := `{"compare":[` + strings.Repeat("{},", 10_000) + `{"key":1}]}`
-	if code, said := fetch(t, nil, "http://"+address+"/v3/kv/txn", body); code != http.StatusTooManyRequests {
-		t.Errorf("as JSON: %d %s", code, said)
+	// These are malformed too, so only the gateway's own charge, before it decodes, gives that status.
+	for name, body := range map[string]string{
+		"long": `{"compare":[` + strings.Repeat("{},", 10_000) + `{"key":1}]}`,
+		"deep": strings.Repeat(`{"other":"\"}}}","success":[{"request_txn":`, 300) + `{"compare":1}` + strings.Repeat("}]}", 300),
+	} {
+		if code, said := fetch(t, nil, "http://"+address+"/v3/kv/txn", body); code != http.StatusTooManyRequests {
+			t.Errorf("%s, as JSON: %d %s", name, code, said)
+		}
 	}
 }
