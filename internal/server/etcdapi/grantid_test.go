@@ -10,6 +10,10 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -51,6 +55,21 @@ func TestARepeatedGrantIsNotGivenALeaseThatAStrangerMadeWithItsNonce(t *testing.
 	must(leases.LeaseGrant(under(f.as("bob"), "bob"), grant))
 	if again, err := leases.LeaseGrant(alice, grant); err != nil || again.ID != hers.ID || again.TTL != 0 {
 		t.Errorf("her lease has ended, and her repeat got %v, %v", again, err)
+	}
+}
+
+func TestARepeatedGrantIsNotGivenAnothersLeaseByANodeThatHasLoadedASnapshot(t *testing.T) {
+	known.Bug(t, "K121", "its lease has ended, and the repeat got .*TTL: *60")
+	n, nonce := historytest.Start(t, historytest.Options{}), requestID(1).Nonce
+	grant := store.Command{Kind: store.KindGrant, Lease: int64(xxhash.Sum64(nonce[:]) >> 1), TTL: 60}
+	n.Propose(store.Proposal{Command: grant, ID: requestID(1)})
+	n.Do(store.Command{Kind: store.KindRevoke, Lease: grant.Lease})
+	n.Do(grant)
+	n.History.Reset(must(store.Load(n.History.Current().AppendMeta(nil), nil)))
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	again, err := f.leases().LeaseGrant(repeatOf(t.Context(), 1), &pb.LeaseGrantRequest{TTL: 60})
+	if again.GetTTL() != 0 {
+		t.Errorf("its lease has ended, and the repeat got %v, %v", again, err)
 	}
 }
 
