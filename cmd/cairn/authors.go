@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -39,12 +40,19 @@ func logCommand() *cobra.Command {
 		case until.Revision != 0 && since.Revision > until.Revision, !until.Time.IsZero() && since.Time.After(until.Time):
 			return errors.New("--since is later than --until")
 		}
-		log.Prefix, log.Out, log.Notes = []byte(strings.Join(args, "")), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		prefix, user, err := prefixAndUser(args, "--user", log.User)
+		if err != nil {
+			return err
+		}
+		log.Prefix, log.User, log.Out, log.Notes = []byte(prefix), user, cmd.OutOrStdout(), cmd.ErrOrStderr()
 		a, copied, err := source.openEither(cmd)
 		if err != nil {
 			return err
 		} else if copied == nil {
-			return log.PrintCluster(cmd.Context(), a)
+			if err := log.PrintCluster(cmd.Context(), a); err != nil {
+				return err
+			}
+			return log.Finish(cmd.Context())
 		}
 		stretches, damage, err := copied.Stretches(cmd.Context())
 		for _, s := range stretches {
@@ -52,9 +60,26 @@ func logCommand() *cobra.Command {
 				err = log.PrintStretch(cmd.Context(), s.Archive, s.Manifest)
 			}
 		}
+		if err == nil {
+			err = log.Finish(cmd.Context())
+		}
 		return errors.Join(append(damage, err)...)
 	}
 	return cmd
+}
+
+// prefixAndUser reads the PREFIX among args, and the value of a flag that names a user. Either may be empty.
+func prefixAndUser(args []string, flag, name string) (prefix, user string, err error) {
+	if prefix = strings.Join(args, ""); prefix != "" {
+		prefix, err = unquoted("PREFIX", prefix)
+	}
+	if name != "" && err == nil {
+		user, err = unquoted(flag, name)
+	}
+	if name != "" && user == "" && err == nil {
+		err = fmt.Errorf("%s is empty", flag)
+	}
+	return prefix, user, err
 }
 
 // A boundValue is a flag's revision or time.

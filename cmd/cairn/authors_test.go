@@ -27,7 +27,7 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 		return c
 	}
 	large := func() string { return strings.Repeat(rand.Text(), 100) }
-	want := map[string]string{"/p/kept": large(), "/p/deleted": large(), "/p/between": large(), "/p/since": "by bob", "/p/same": "1", "/other": "by eve"}
+	want := map[string]string{"/p/kept": large(), "/p/deleted": large(), "/p/between": "2", "/p/since": "by bob", "/p/same": "1", "/other": "by eve"}
 	anyone := as("")
 	for _, key := range []string{"/p/kept", "/p/deleted", "/p/same"} {
 		do(anyone.Put(ctx, key, want[key]))
@@ -48,7 +48,7 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 		by         *clientv3.Client
 		key, value string
 	}{
-		{eve, "/p/kept", "1"}, {eve, "/p/kept", large()}, {eve, "/p/between", "1"}, {bob, "/p/between", want["/p/between"]}, {eve, "/p/between", "2"},
+		{eve, "/p/kept", "1"}, {eve, "/p/kept", large()}, {eve, "/p/between", "1"}, {bob, "/p/between", large()}, {eve, "/p/between", "2"},
 		{eve, "/p/since", "1"}, {bob, "/p/since", "by bob"}, {eve, "/p/same", "1"}, {eve, "/p/new\n\x1b", "1"}, {eve, "/other", "by eve"},
 	} {
 		do(put.by.Put(ctx, put.key, put.value))
@@ -65,9 +65,23 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 	stop()
 
 	t.Setenv("CAIRN_USER", "root:root")
-	out, err := e.cairn("home", "undo", "/p/", "--by", "eve", "--yes", "--endpoints", n.ClientAddr().String())
-	if err != nil || !strings.Contains(out, `leave  "/p/since": changed since by "bob"`) || !strings.Contains(out, "1 to create, 2 to update, 1 to delete, and 2 left out") {
-		t.Errorf("the undo ended with %v:\n%s", err, out)
+	undo := func(args ...string) (string, error) {
+		return e.cairn("home", append([]string{"undo", "--yes", "--endpoints", n.ClientAddr().String()}, args...)...)
+	}
+	out, err := undo("/p/kept", "--by", "eve")
+	if !strings.HasSuffix(fmt.Sprint(err), "give --revision 2") || !strings.Contains(out, `leave  "/p/kept": nobody knows who changed it`) {
+		t.Errorf("over a write that has no author it ended with %v:\n%s", err, out)
+	}
+	for _, counts := range []string{"1 to create, 1 to update, 1 to delete, and 3 left out", "0 to create, 0 to update, 0 to delete, and 3 left out"} {
+		out, err := undo(`"/p/"`, "--by", `"eve"`, "--revision", "4")
+		if err == nil || !strings.Contains(out, `leave  "/p/since": changed since by "bob"`) || !strings.Contains(out, `leave  "/p/between"`) || !strings.Contains(out, counts) {
+			t.Errorf("the undo ended with %v:\n%s", err, out)
+		}
+	}
+	for args, succeeds := range map[[2]string]bool{{"/p/kept", "eve"}: true, {"/p/kept", "Eve"}: false, {"/p/kept\r", "eve"}: false, {"/q/", "eve"}: false} {
+		if out, err := undo(args[0], "--by", args[1], "--revision", "4"); (err == nil) != succeeds {
+			t.Errorf("an undo of %q ended with %v:\n%s", args, err, out)
+		}
 	}
 	all, err := bob.Get(ctx, "/", clientv3.WithPrefix())
 	e.must(err)
@@ -83,11 +97,12 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 	e.succeed("home", "backup", "--to", e.url("backup"))
 	for _, source := range []string{"home", "backup"} {
 		for flags, want := range map[string]string{
-			"/p/k":                       `2 put - 2600B /p/kept|5 put "eve" 1B /p/kept|6 put "eve" 2600B /p/kept|\d+ put "root" 2600B /p/kept`,
-			"/p/ --user=bob --until=11":  `8 put "bob" 2600B /p/between|11 put "bob" 6B /p/since`,
-			"/p/n --since=1h --until=15": `13 put "eve" 1B "/p/new\\n\\x1b"`,
+			"/p/k": `2 put - 2600B /p/kept|5 put "eve" 1B /p/kept|6 put "eve" 2600B /p/kept|\d+ put "root" 2600B /p/kept`,
+			`"/p/" --user="bob" --since=5 --until=11`: `8 put "bob" 2600B /p/between|11 put "bob" 6B /p/since`,
+			"/p/n --since=1h --until=15":              `13 put "eve" 1B "/p/new\\n\\x1b"`,
 			fmt.Sprint("--since=15 --until=", last): `15 delete "eve" - /p/deleted|16 put "bob" 0B /p/revoked|17 lease-revoked "eve" - /p/revoked|` +
 				`18 put "bob" 0B /p/expired|19 lease-expired - - /p/expired`,
+			"/p/n --user=bob":        ``,
 			"/p/r --user=eve --json": `\{"revision":17,"time":"[^"]+","cause":"lease-revoked","user":"eve","key":"/p/revoked","bytes":0\}`,
 		} {
 			out, err := e.cairn(source, append([]string{"log"}, strings.Fields(flags)...)...)
@@ -97,7 +112,7 @@ func TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers(t *testing
 			}
 		}
 	}
-	for _, wrong := range []string{"log --since=yesterday", "log --since=0", "log --since=5 --until=4", "log --user=", "undo --by=", "undo --revision=2"} {
+	for _, wrong := range []string{"log --since=yesterday", "log --since=0", "log --since=5 --until=4", "log --user=", "log --user=eve", "log --user=Eve --since=5", "log --since=20270109", "undo --by=", "undo --revision=2"} {
 		if _, err := e.cairn("home", strings.Fields(wrong)...); err == nil {
 			t.Errorf("%s has succeeded", wrong)
 		}

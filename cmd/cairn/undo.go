@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -21,8 +22,8 @@ func undoCommand() *cobra.Command {
 		Long: "Put the keys under a prefix back as they were at a revision or a time, in the running cluster.\n\n" +
 			"It shows what will change, and asks. The past comes from the bucket, so it may have been compacted.\n" +
 			"Watchers see ordinary writes. A key that changes after it was shown is left alone, and named.\n" +
-			"With --by it takes back only that user's writes, and names the keys that others have changed since. It then needs\n" +
-			"no PREFIX and no moment, and goes through all the keys and history.\n" +
+			"With --by it takes back only that user's writes, and needs no PREFIX. Without a moment it goes through all the history.\n" +
+			"It names the keys that others have changed since, or whose authors the history does not show, and then fails.\n" +
 			"If interrupted, run it again with the --revision that its error names.",
 		Example: `  cairn undo /registry/configmaps/shop/ --time "10m ago" --bucket s3://my-bucket/prod`,
 		Args:    cobra.MaximumNArgs(1),
@@ -43,8 +44,10 @@ func undoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		prefix := strings.Join(args, "")
+		prefix, user, err := prefixAndUser(args, "--by", *by)
 		switch {
+		case err != nil:
+			return err
 		case cmd.Flags().Changed("by") && *by == "":
 			return errors.New("--by is empty: give a user's name, or leave it out to take back everybody's writes")
 		case *by != "":
@@ -79,13 +82,13 @@ func undoCommand() *cobra.Command {
 			return err
 		}
 		defer live.Close()
-		plan, err := undo.NewPlan(ctx, undo.Source{Archive: past, IsBackup: isBackup}, live.Client, prefix, *by, at)
+		plan, err := undo.NewPlan(ctx, undo.Source{Archive: past, IsBackup: isBackup}, live.Client, prefix, user, at)
 		if err != nil {
 			return err
 		}
 		defer plan.Close()
 		if err := plan.Show(out); err != nil || plan.Changes() == 0 {
-			return err
+			return cmp.Or(err, plan.Incomplete())
 		}
 		if !*yes && !confirm(cmd, "make these changes") {
 			return errors.New("not confirmed, so nothing was changed")

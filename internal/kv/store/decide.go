@@ -102,7 +102,10 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		}
 		return Result{Revision: v.Revision, Refusal: Overloaded}, nil
 	}
-	if fx.author = []byte(p.Caller.Name); identified {
+	if p.Command.Kind != KindImport { // whose caller only repeats what etcd's users have done
+		fx.author = []byte(p.Caller.Name)
+	}
+	if identified {
 		fx.verdict, fx.digest, fx.sight = v, p.Digest, sightOf(&p, v)
 	}
 	d := &operands.decision

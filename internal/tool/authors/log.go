@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/activity"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
@@ -23,7 +25,7 @@ const presentTimeout = 3 * time.Second
 // timeLayout is one that --since, --until and --time take.
 const timeLayout = "2006-01-02T15:04:05.000Z"
 
-// A Log prints changes, a line for each.
+// A Log prints changes, a line for each. Finish it.
 type Log struct {
 	Span
 	Prefix []byte
@@ -32,6 +34,13 @@ type Log struct {
 	AsJSON bool
 	// Out gets the changes. Notes is told which revisions were searched.
 	Out, Notes io.Writer
+
+	searched head.Manifest // the last part of the history
+	archive  *archive.Archive
+	shown    bool
+	holes    error
+	// unattributed counts the changes that User may have asked for, and lastUnattributed is the revision of the last.
+	unattributed, lastUnattributed int64
 }
 
 // PrintCluster prints what a cluster's bucket has, and then waits a moment for the writes that were still on their way to it.
@@ -73,6 +82,26 @@ func (l *Log) PrintCluster(ctx context.Context, a *archive.Archive) error {
 	return nil
 }
 
+// Finish fails if what has been printed may not be the whole answer, or if the question has none.
+func (l *Log) Finish(ctx context.Context) error {
+	switch tip := l.searched.Tip.Revision; {
+	case l.archive == nil:
+		return nil
+	case l.Since.Revision > tip+1:
+		return fmt.Errorf("--since is revision %d, but the history ends at %d. A time is written as in 2027-01-31T09:30:00Z", l.Since.Revision, tip)
+	case l.unattributed > 0:
+		return errors.Join(l.holes, fmt.Errorf("nobody knows who made %d more changes, which may be that user's. Leave out --user to see them, or give --since %d",
+			l.unattributed, l.lastUnattributed+1))
+	case l.User == "" || l.shown || l.holes != nil:
+		return l.holes
+	}
+	p, err := provenanceOf(ctx, l.archive, l.searched, func(p store.Provenance) bool { return p.Policy.User(l.User) != nil })
+	if err == nil && p.Policy.User(l.User) == nil {
+		err = fmt.Errorf("there is no user %q, and none of those changes is by a former one of that name", l.User)
+	}
+	return err
+}
+
 func lastWall(m head.Manifest) int64 {
 	if len(m.Chunks) == 0 {
 		return 0
@@ -101,18 +130,29 @@ func (l *Log) print(ctx context.Context, a *archive.Archive, m head.Manifest, af
 	if after.Index < m.Floor.Index {
 		return fmt.Errorf("the changes after revision %d are %w any more", after.Revision, archive.ErrNotRetained)
 	}
+	etcd, err := SourceOf(ctx, a, m)
+	if err != nil {
+		return err
+	}
+	l.archive, l.searched = a, m
 	out := bufio.NewWriter(l.Out)
 	encoder := json.NewEncoder(out)
-	err := Walk(ctx, a, m, after.Index, l.Prefix, l.Span, func(c Change) error {
-		switch {
-		case l.User != "" && c.User != l.User:
+	err = Walk(ctx, a, m, etcd, after.Index, l.Prefix, l.Span, func(c Change) error {
+		if l.User != "" && c.User != l.User {
+			if c.Unattributed() {
+				l.unattributed, l.lastUnattributed = l.unattributed+1, c.ModRevision
+			}
 			return nil
-		case l.AsJSON:
+		}
+		if l.shown = true; l.AsJSON {
 			return encoder.Encode(lineOf(c))
 		}
 		_, err := fmt.Fprintln(out, lineOf(c))
 		return err
 	})
+	if errors.As(err, new(*Hole)) {
+		l.holes, err = errors.Join(l.holes, err), nil
+	}
 	return cmp.Or(err, out.Flush())
 }
 

@@ -91,9 +91,9 @@ func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 	}
 	fmt.Fprintf(out, "Put back %d keys.\n", a.written)
 	if skipped := len(p.changes) - a.written; skipped > 0 {
-		return fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
+		err = fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
 	}
-	return nil
+	return errors.Join(err, p.Incomplete())
 }
 
 // refresh learns what no compare can see, and may have happened while the plan was being read. It returns the present revision.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
@@ -39,6 +40,8 @@ type change struct {
 	missingAt int64
 	// twin is the hash of a large value that it has now, if only reading the past one can tell the two apart.
 	twin *[sha256.Size]byte
+	// unlessTwin, if set, is why it is left out if they differ.
+	unlessTwin string
 }
 
 // lease returns the id of the one that the key had, or 0.
@@ -77,10 +80,13 @@ type Plan struct {
 	prefix  string
 	user    string // whose writes alone are taken back, if any
 	past    *store.State
+	start   string // what that moment is, if nobody has chosen it
 	values  *spool.File
 	deleted *deletions
 	changes []change // in the order of their keys
 	leftOut []omission
+	// knownAfter is the first moment that would spare the keys which are left out for want of an author, if any are.
+	knownAfter int64
 
 	source     Source
 	leases     map[int64]leaseFate
@@ -89,7 +95,8 @@ type Plan struct {
 
 // NewPlan compares the prefix at a moment with the present. It reads every value that it will need, and changes nothing.
 // The client must be bound to the archive's cluster.
-// Unless user is empty, the plan has only that user's writes. A moment that is zero stands for the start of the history.
+// Unless user is empty, the plan has only that user's writes. A moment that is zero stands for the start of the history,
+// or for the switch from etcd if that is later.
 func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix, user string, at archive.RestorePoint) (*Plan, error) {
 	if user != "" && source.IsBackup {
 		return nil, errors.New("--by needs the cluster's own bucket, since a backup may lack the user's last writes")
@@ -98,9 +105,6 @@ func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix, 
 	v, err := a.ExistingHead(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if at == (archive.RestorePoint{}) {
-		at.Revision = max(v.Floor.Revision, entry.Origin.Revision)
 	}
 	p := &Plan{live: live, prefix: prefix, user: user, source: source}
 	now, err := p.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
@@ -114,15 +118,9 @@ func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix, 
 			return nil, err
 		}
 	}
-	if p.past, v, err = a.ConfirmedAt(ctx, at); err != nil {
-		return nil, err
-	}
-	if p.past.Source().Importing() && !at.Time.IsZero() {
-		return nil, errors.New("that time is before the switch from etcd, and etcd records no times: give --revision")
-	}
 	if user != "" {
-		err = p.traceUser(ctx, v.Manifest)
-	} else {
+		v, err = p.findUsersChanges(ctx, at)
+	} else if v, err = p.loadPast(ctx, at); err == nil {
 		err = p.compare(ctx, prefix)
 	}
 	if err != nil {
@@ -146,6 +144,13 @@ func NewPlan(ctx context.Context, source Source, live *clientv3.Client, prefix, 
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
+}
+
+func (p *Plan) loadPast(ctx context.Context, at archive.RestorePoint) (v head.Version, err error) {
+	if p.past, v, err = p.source.ConfirmedAt(ctx, at); err == nil && p.past.Source().Importing() && !at.Time.IsZero() {
+		err = errors.New("that time is before the switch from etcd, and etcd records no times: give --revision")
+	}
+	return v, err
 }
 
 func (p *Plan) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
@@ -226,6 +231,10 @@ func (p *Plan) leaveOutTwins(ctx context.Context) error {
 			if sha256.Sum256(value) == *c.twin {
 				continue
 			}
+			if c.unlessTwin != "" {
+				p.leftOut = append(p.leftOut, omission{c.key, c.unlessTwin})
+				continue
+			}
 		}
 		kept = append(kept, c)
 	}
@@ -273,7 +282,7 @@ func (p *Plan) Show(out io.Writer) error {
 		fmt.Fprintf(w, "leave  %q: %s\n", o.key, o.why)
 	}
 	if p.user != "" {
-		fmt.Fprintf(w, "The writes of %q after revision %d", p.user, p.past.Revision())
+		fmt.Fprintf(w, "The writes of %q after revision %d%s", p.user, p.past.Revision(), p.start)
 	} else {
 		fmt.Fprintf(w, "Back to revision %d, as of %s", p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339))
 	}
