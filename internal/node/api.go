@@ -50,6 +50,7 @@ func (p *deps) showInAdmin(r role, api *etcdapi.Server) {
 		Calls:            api.Counts,
 		Tenants:          api.LimitStats,
 		Top:              api.OpenTop,
+		ClientIPs:        p.clientIPs,
 		History:          p.history.Memory,
 		Checkpoint:       checkpointBytes,
 		CheckpointLack:   checkpointLack,

@@ -55,7 +55,8 @@ type Config struct {
 
 	Host        Host
 	deathwatch  *fastclose.Handle
-	needsBucket bool // to start, since that has refused this node as a guest
+	clientIPs   []net.IP // that listenForClients has opened
+	needsBucket bool     // to start, since that has refused this node as a guest
 
 	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
 	// limit below that is a share of the memory: see splitMemory.
@@ -171,8 +172,9 @@ func (c *Config) listenForClients(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	exposed := !listener.Addr().(*net.TCPAddr).IP.IsLoopback()
-	c.API.Exposed = c.API.Exposed || exposed
+	ip := listener.Addr().(*net.TCPAddr).IP
+	exposed := !ip.IsLoopback()
+	c.API.Exposed, c.clientIPs = c.API.Exposed || exposed, append(c.clientIPs, ip)
 	if c.API.TLS != nil || c.InsecureListen || !exposed {
 		return c.deathwatch.Wrap(listener, fastclose.Clients), nil
 	}

@@ -96,6 +96,8 @@ type Sources struct {
 	Calls func() []grpcserver.Counts
 	// Top, unless it is nil, ranks callers and keys for someone without credentials, if they may see that.
 	Top func(_ context.Context, overLoopback bool, _ activity.TopRequest) (activity.Top, error)
+	// ClientIPs are the addresses on which the node listens for clients by TCP.
+	ClientIPs []net.IP
 	// History, unless it is nil, says what that holds in memory.
 	History func() history.Memory
 	// Checkpoint, unless it is nil, returns the bytes of its files, and those that the log holds for it.
