@@ -12,7 +12,7 @@ spec:
   priorityClassName: system-node-critical
   priority: 2000001000
   enableServiceLinks: false
-  terminationGracePeriodSeconds: 40
+  terminationGracePeriodSeconds: 3600 # with a large store, a node that stops checks the bucket
   securityContext:
     # Only root may read kubeadm's keys.
     runAsUser: 0
@@ -42,6 +42,8 @@ spec:
         httpGet: {host: 127.0.0.1, port: 2381, path: /livez}
         timeoutSeconds: 15
         failureThreshold: 8
+        # A node that is stuck checks nothing.
+        terminationGracePeriodSeconds: 40
       readinessProbe:
         httpGet: {host: 127.0.0.1, port: 2381, path: /readyz}
         periodSeconds: 2

@@ -53,7 +53,7 @@ spec:
       # Cairn reads its flags from CAIRN_* too, which is how links to this service are named.
       enableServiceLinks: false
       # By then the node has left the cluster. With a large store it may still be checking the bucket, and a kill loses only that check.
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 3600 # with a large store, a node that stops checks the bucket
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
@@ -110,6 +110,8 @@ spec:
           livenessProbe:
             httpGet: {path: /livez, port: http}
             timeoutSeconds: 5
+            # A node that is stuck checks nothing.
+            terminationGracePeriodSeconds: 40
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2

@@ -25,15 +25,30 @@ groups:
         annotations:
           summary: "{{ $labels.job }} writes faster than it flushes; its backlog is at {{ $value | humanizePercentage }} of the limit"
 
+      # Only a majority of the voters needs room. While all answer and their number is odd, that ends with the
+      # median. Otherwise this counts on each of them. The leader also needs its own room, and the outage lease.
+      - record: job_instance:voter_outage_left_seconds:now
+        expr: cairn_outage_left_seconds and on (job, instance) cairn_role{role=~"leader|voter"} == 1
+      - record: job:outage_left_seconds:min
+        expr: >-
+          min by (job) (
+            cairn_outage_left_seconds and on (job, instance) cairn_role{role="leader"} == 1
+            or (
+              quantile by (job) (0.5, job_instance:voter_outage_left_seconds:now)
+              and (count by (job) (job_instance:voter_outage_left_seconds:now) == max by (job) (cairn_voters)) % 2 == 1
+              or min by (job) (job_instance:voter_outage_left_seconds:now)
+            )
+          )
+
       - alert: CairnBacklogOnDisk
-        expr: min by (job) (cairn_outage_left_seconds) and max by (job) (cairn_backlog_disk_bytes) > 0
+        expr: max by (job) (cairn_backlog_disk_bytes) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.job }} keeps writes on its disks for the bucket, and can go on for {{ $value | humanizeDuration }}"
+          summary: "{{ $labels.job }} keeps {{ $value | humanize }}B of writes on its disks for the bucket"
 
       - alert: CairnOutageRoomLow
-        expr: min by (job) (cairn_outage_left_seconds) < 3600 and max by (job) (cairn_trouble{kind="lease"}) == 1
+        expr: job:outage_left_seconds:min < 3600 and max by (job) (cairn_trouble{kind="lease"}) == 1
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -74,20 +74,50 @@ tests:
         exp_alerts:
           - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn refuses writes that add data}}
 
-  - name: an outage alerts with the time that is left, and again in its last hour
+  - name: an outage alerts as it begins, and again in its last hour
     interval: 1m
     input_series:
       - {series: 'cairn_backlog_disk_bytes{job="cairn", instance="a"}', values: 0x2 1000x10}
       - {series: 'cairn_trouble{job="cairn", instance="a", kind="lease"}', values: 0x2 1x10}
       - {series: 'cairn_outage_left_seconds{job="cairn", instance="a"}', values: 7200x13}
       - {series: 'cairn_outage_left_seconds{job="cairn", instance="b"}', values: 21600x6 600x6}
+      # A light node and one voter of three have no room from the start, which stops no write.
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="c"}', values: 0x13}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="d"}', values: 0x13}
+      - {series: 'cairn_voters{job="cairn", instance="a"}', values: 3x13}
+      - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x13}
+      - {series: 'cairn_role{job="cairn", instance="b", role="voter"}', values: 1x13}
+      - {series: 'cairn_role{job="cairn", instance="c", role="voter"}', values: 1x13}
+      - {series: 'cairn_role{job="cairn", instance="d", role="voter"}', values: 0x13}
+      - {series: 'cairn_role{job="cairn", instance="d", role="light"}', values: 1x13}
     alert_rule_test:
       - {eval_time: 2m, alertname: CairnBacklogOnDisk}
       - {eval_time: 5m, alertname: CairnOutageRoomLow}
       - eval_time: 5m
         alertname: CairnBacklogOnDisk
         exp_alerts:
-          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: "cairn keeps writes on its disks for the bucket, and can go on for 2h 0m 0s"}}
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: "cairn keeps 1kB of writes on its disks for the bucket"}}
+      - eval_time: 10m
+        alertname: CairnOutageRoomLow
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn stops taking writes in 10m 0s unless the bucket comes back}}
+
+  - name: in an outage the leader's own limit counts, and so does each voter's once another is down
+    interval: 1m
+    input_series:
+      - {series: 'cairn_trouble{job="cairn", instance="a", kind="lease"}', values: 1x20}
+      - {series: 'cairn_voters{job="cairn", instance="a"}', values: 3x20}
+      - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x20}
+      - {series: 'cairn_role{job="cairn", instance="b", role="voter"}', values: 1x20}
+      - {series: 'cairn_role{job="cairn", instance="c", role="voter"}', values: 1x4 stale}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="a"}', values: 1200x4 21600x15}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="b"}', values: 21600x4 600x15}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="c"}', values: 21600x4 stale}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CairnOutageRoomLow
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn stops taking writes in 20m 0s unless the bucket comes back}}
       - eval_time: 10m
         alertname: CairnOutageRoomLow
         exp_alerts:

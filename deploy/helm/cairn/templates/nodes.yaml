@@ -31,8 +31,8 @@ spec:
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       {{- include "cairn.pod" . | nindent 6 }}
-      # By then the node has left the cluster. With a large store it may still be checking the bucket, and a kill loses only that check.
-      terminationGracePeriodSeconds: 40
+      # A node leaves the cluster within 40 s. With a large store it then checks the bucket, and saves its data if that is damaged.
+      terminationGracePeriodSeconds: 3600
       {{- if .Values.zones.onePerMachine }}
       affinity:
         podAntiAffinity:
@@ -110,6 +110,8 @@ spec:
           livenessProbe:
             httpGet: {path: /livez, port: http}
             timeoutSeconds: 5
+            # A node that is stuck checks nothing.
+            terminationGracePeriodSeconds: 40
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
