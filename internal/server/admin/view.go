@@ -130,6 +130,7 @@ func (s *Server) report(v *nodeState) *status.Report {
 	}
 	left, _ := v.writesLast()
 	r.BacklogDiskBytes, r.BacklogRoomBytes, r.OutageLeftSeconds = v.Room.UsedBytes, v.Room.FreeBytes, left.Seconds()
+	r.LeaseHeld, r.Compacted = v.Leading && v.LeaseLeft > 0, v.state.Compacted()
 	r.Succession, r.Importing = v.Succession, v.state.Source().Importing()
 	if v.started {
 		r.Cluster = status.ID(&v.Head)

@@ -66,6 +66,10 @@ type Report struct {
 	BacklogRoomBytes int64 `json:"backlog_room_bytes"`
 	// OutageLeftSeconds is how long the node can take writes without the bucket.
 	OutageLeftSeconds float64 `json:"outage_left_seconds"`
+	// LeaseHeld, at the leader, says that its lease has time left.
+	LeaseHeld bool `json:"lease_held,omitempty"`
+	// Compacted is the revision below which reads and watches are refused.
+	Compacted int64 `json:"compacted,omitempty"`
 	// BucketFailing, at the leader, says that its puts fail or hang.
 	BucketFailing bool `json:"bucket_failing,omitempty"`
 	// Succession, at a leader with that setting, says whether the line is open, or why not.
@@ -127,6 +131,7 @@ type Cluster struct {
 	LeaseSeconds float64     `json:"lease_seconds"`
 	Renewed      time.Time   `json:"renewed"` // by the holder's clock
 	Released     bool        `json:"released"`
+	Lapsed       bool        `json:"lapsed"` // by the wall clocks, and no leader says otherwise
 	Voters       []string    `json:"voters"`
 	Replicas     int         `json:"replicas"`
 	Quorum       int         `json:"quorum"`
@@ -149,7 +154,9 @@ type Cluster struct {
 	BucketFailing bool   `json:"bucket_failing"`
 	Succession    string `json:"succession,omitempty"`
 	// Oldest is the first revision that a restore can reach.
-	Oldest    int64      `json:"oldest"`
+	Oldest int64 `json:"oldest"`
+	// Compacted is the first that a read or a watch can, as far as any node has said.
+	Compacted int64      `json:"compacted"`
 	Snapshots []Snapshot `json:"snapshots"`
 
 	// Quota is the leader's, or nil if there is no Leader.
@@ -199,6 +206,7 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 		c.node(record.Name).Report = reports[i]
 	}
 	c.At = time.Now()
+	c.Lapsed = c.Holder != "" && !c.Released && c.ago(c.Renewed).Seconds() > c.LeaseSeconds
 	c.addReports()
 	for i, n := range c.Nodes {
 		hasRecord := slices.ContainsFunc(records, func(r head.Node) bool { return r.Name == n.Name })
@@ -246,6 +254,7 @@ func (c *Cluster) addReports() {
 			continue
 		}
 		c.Committed, c.Flushed = max(c.Committed, r.Committed, r.Flushed), max(c.Flushed, r.Flushed)
+		c.Compacted = max(c.Compacted, r.Compacted)
 		// A deposed leader may not know it yet.
 		if r.Role == Leader && r.Epoch >= c.Epoch && (leader == nil || r.Epoch > leader.Epoch) {
 			leader = r
@@ -256,6 +265,7 @@ func (c *Cluster) addReports() {
 	}
 	c.Leader, c.Quota, c.BucketFailing = leader.Name, &leader.Quota, leader.BucketFailing
 	c.Succession, c.Importing = leader.Succession, leader.Importing
+	c.Lapsed = c.Lapsed && !(leader.LeaseHeld && leader.Name == c.Holder) // it counts by a clock that never steps
 	c.node(leader.Name).Lag = new(entry.Index)
 	for name, lag := range leader.Lags {
 		c.node(name).Lag = &lag

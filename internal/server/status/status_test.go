@@ -97,3 +97,28 @@ func TestTheClusterShowsThatItsLeadersPutsFail(t *testing.T) {
 		t.Errorf("the status is %+v", c)
 	}
 }
+
+func tableOf(t *testing.T, h head.Head, reports ...*Report) string {
+	var table strings.Builder
+	c := Survey(t.Context(), h, nil, reports...)
+	if err := c.WriteTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	return table.String()
+}
+
+func TestALeaseIsNotCalledLapsedWhileItsHolderHasTimeLeft(t *testing.T) {
+	h := head.Head{Holder: head.Member{Name: "a"}, Lease: time.Second, Written: time.Now().Add(-time.Hour).UnixMilli()}
+	for held, want := range map[bool]string{true: "held by a", false: "lapsed: a"} {
+		if table := tableOf(t, h, &Report{Name: "a", Role: Leader, LeaseHeld: held}); !strings.Contains(table, want) {
+			t.Errorf("no %q in\n%s", want, table)
+		}
+	}
+}
+
+func TestTheTableSaysWhereHistoryIsCompacted(t *testing.T) {
+	const want = "from revision 1 for a restore, and from 500 for reads and watches"
+	if table := tableOf(t, head.Head{}, &Report{Name: "a", Compacted: 400}, &Report{Name: "b", Compacted: 500}); !strings.Contains(table, want) {
+		t.Errorf("no %q in\n%s", want, table)
+	}
+}

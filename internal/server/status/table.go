@@ -89,8 +89,12 @@ func (c *Cluster) lease() string {
 		return "never held"
 	case c.Released:
 		return fmt.Sprintf("released by %s %v ago", c.Holder, age)
-	case age.Seconds() > c.LeaseSeconds:
+	case c.Lapsed && c.Leader == "":
+		return fmt.Sprintf("lapsed, if the clocks agree: %s last renewed it %v ago, for %gs", c.Holder, age, c.LeaseSeconds)
+	case c.Lapsed:
 		return fmt.Sprintf("lapsed: %s last renewed it %v ago, for %gs", c.Holder, age, c.LeaseSeconds)
+	case age.Seconds() > c.LeaseSeconds:
+		return fmt.Sprintf("held by %s, for %gs; the head is dated %v ago, so the clocks differ or this is not the newest", c.Holder, c.LeaseSeconds, age)
 	}
 	return fmt.Sprintf("held by %s, renewed %v ago for %gs", c.Holder, age, c.LeaseSeconds)
 }
@@ -116,14 +120,17 @@ func (c *Cluster) bucket() string {
 }
 
 func (c *Cluster) history() string {
-	if len(c.Snapshots) == 0 {
-		return fmt.Sprintf("from revision %d; no snapshot yet", c.Oldest)
-	}
-	oldest, newest := c.Snapshots[0], c.Snapshots[len(c.Snapshots)-1]
 	from := fmt.Sprintf("from revision %d", c.Oldest)
-	if oldest.Revision == c.Oldest {
-		from += fmt.Sprintf(" (%v ago)", c.ago(oldest.At))
+	if len(c.Snapshots) > 0 && c.Snapshots[0].Revision == c.Oldest {
+		from += fmt.Sprintf(" (%v ago)", c.ago(c.Snapshots[0].At))
 	}
+	if c.Compacted > c.Oldest {
+		from += fmt.Sprintf(" for a restore, and from %d for reads and watches", c.Compacted)
+	}
+	if len(c.Snapshots) == 0 {
+		return from + "; no snapshot yet"
+	}
+	newest := c.Snapshots[len(c.Snapshots)-1]
 	return fmt.Sprintf("%s; snapshots: %d, the newest at revision %d (%v ago, %.1f MB)",
 		from, len(c.Snapshots), newest.Revision, c.ago(newest.At), float64(newest.Bytes)/1e6)
 }

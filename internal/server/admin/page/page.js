@@ -60,7 +60,7 @@ function showHealth(tone, textContent) {
 function health(c) {
   if (c.released) return ["warn", "no leader: the lease is released"];
   if (!c.leader) return ["bad", "no leader answers"];
-  if (new Date(c.at) - new Date(c.renewed) > c.lease_seconds * 1000) return ["bad", "the leader cannot reach the bucket"];
+  if (c.lapsed) return ["bad", "the leader cannot reach the bucket"];
   if (c.bucket_failing) return ["warn", "the leader's puts to the bucket fail or hang"];
   if (c.importing) return ["warn", "follows an etcd, and takes no writes until the switch"];
   if (reportsOf(c).some(r => r.trouble)) return ["warn", "trouble: see the nodes' states"];
@@ -78,7 +78,7 @@ function facts(c) {
     ["Committed", whole(c.committed), "the newest revision"],
     ["Flushed to the bucket", whole(c.flushed), `${whole(c.committed - c.flushed)} behind, ${bytes(newest.backlog_bytes)}`],
     ["Keys", whole(newest.keys), bytes(newest.bytes)],
-    ["History from", whole(c.oldest), snapshot ? `last snapshot ${ago(snapshot.at, c)}` : "no snapshot yet"],
+    ["History from", whole(Math.max(c.oldest, c.compacted)), snapshot ? `last snapshot ${ago(snapshot.at, c)}` : "no snapshot yet"],
   ].map(([name, figure, note]) => element("div", "card", element("dt", "", name), element("dd", "figure", figure), element("dd", "quiet", note)));
 }
 
