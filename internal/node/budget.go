@@ -71,7 +71,7 @@ func (c *Config) splitMemory() {
 
 	c.budget.backlogGiven = p.BacklogBytes
 	c.budget.diskBytes = diskBytes(c.DataDir)
-	c.budget.quota, p.BacklogBytes = c.limitsFor(c.capacity())
+	c.budget.quota, p.BacklogBytes = c.limitsFor(c.capacity(), c.QuotaBytes)
 
 	// The backlog and the recent records are the same records, so only the larger
 	// counts. Views of the past may keep as much again as the recent ones.
@@ -129,7 +129,7 @@ func diskBytes(dir string) int64 {
 
 // limitsFor returns the two limits that a leader sets for every node, as they must be
 // for one of that capacity. The flags overrule all but the memory for the keys.
-func (c *Config) limitsFor(node capacity) (q store.Quota, backlogBytes int64) {
+func (c *Config) limitsFor(node capacity, quotaFlag int64) (q store.Quota, backlogBytes int64) {
 	// The keys get under half of the memory, because a node that has fallen far behind
 	// loads a snapshot while it still serves from the state that it had.
 	memoryBytes := node.memoryBytes
@@ -137,7 +137,7 @@ func (c *Config) limitsFor(node capacity) (q store.Quota, backlogBytes int64) {
 	q.MemoryBytes = (memoryBytes - base) / 16 * 7
 	// Values that do not compress take half as much again in the cache, with its garbage.
 	// The log and the history that was read from the bucket need the rest of the disk.
-	q.Bytes = cmp.Or(c.QuotaBytes, max(node.diskBytes/2, q.MemoryBytes))
+	q.Bytes = cmp.Or(quotaFlag, max(node.diskBytes/2, q.MemoryBytes))
 	q.DeletionBytes = max(memoryBytes/32, int64(c.API.MaxRequestBytes))
 	return q, cmp.Or(c.budget.backlogGiven, defaultBacklogBytes(memoryBytes))
 }

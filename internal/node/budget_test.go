@@ -30,7 +30,7 @@ func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
 func TestTheDocumentedSizesFitWithoutAWarning(t *testing.T) {
 	const keyBytes, valueBytes = 64, 6700
 	for keys, node := range map[int64]capacity{600_000: {2 << 30, 16 << 30}, 6_000_000: {12 << 30, 100 << 30}, 140_000: {512 * mib, 4 << 30}} {
-		q, _ := new(Config).limitsFor(node)
+		q, _ := new(Config).limitsFor(node, 0)
 		if used := max(float64(keys*(keyBytes+224))/float64(q.MemoryBytes), float64(keys*valueBytes)/float64(q.Bytes)); used >= quotaWarningShare {
 			t.Errorf("%d keys take %.0f%% of the quota of %+v", keys, 100*used, node)
 		}

@@ -27,7 +27,7 @@ const (
 	// askTimeout is how long the other nodes have to say that they stay. Each reads its values first.
 	askTimeout = 3 * time.Second
 	// repairTimeout is how long a stopping node checks the bucket and waits for a repair. With drainTimeout
-	// and leaveTimeout it fits in the 40 s that the recipes in deploy/ allow.
+	// and leaveTimeout a node leaves the cluster within 40 s.
 	repairTimeout = 10 * time.Second
 	// lastReadTimeout is how long the last nodes read the bucket before they leave, to find damage that no listing shows
 	// while they can still repair it. They read the rest afterwards, so that a supervisor's kill finds the cluster at rest.
@@ -97,6 +97,9 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 
 // findOtherCopy is one attempt of awaitOtherCopy.
 func (m *member) findOtherCopy(ctx context.Context) error {
+	if err := m.archive.SpillDamage(); err != nil { // the bucket may be unable to get past it without this node
+		return err
+	}
 	if m.history.Current() == nil && !m.diskMayHaveData() {
 		return m.bucketLacks()
 	}

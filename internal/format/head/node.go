@@ -33,6 +33,8 @@ type Node struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 	// DiskBytes is the size of the file system that has its --data-dir.
 	DiskBytes int64 `json:"disk_bytes"`
+	// QuotaBytes is the process's --quota-backend-bytes, or -1 if it has none. Earlier releases leave it out.
+	QuotaBytes int64 `json:"quota_bytes,omitempty"`
 	// Settings are those that the process asks for, or zero in a record of format 10.
 	Settings Settings `json:"settings,omitzero"`
 	// FlushInterval is the process's --flush-interval, which tells the commands how long to wait for its flush.
