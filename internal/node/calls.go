@@ -29,6 +29,7 @@ const (
 	tellSpending
 	askUpload
 	askPace
+	askSpilledValues
 )
 
 // catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
@@ -172,6 +173,8 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 	switch question[0] {
 	case askValues:
 		answer = c.answerValues(ctx, &r)
+	case askSpilledValues:
+		answer = c.answerSpilledValues(ctx, &r)
 	case askLoan:
 		answer = c.lender.Answer(ctx, question[1:])
 	case askChunk:

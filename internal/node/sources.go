@@ -55,16 +55,40 @@ func (v *valueSources) Names() (names []string) {
 	return names
 }
 
+// Values also asks for replaced versions in that node's backlog, if this one has a backlog: the bucket is then of no help.
 func (v *valueSources) Values(ctx context.Context, name string, kvs []*entry.KeyValue) ([][]byte, error) {
 	question := []byte{askValues}
 	for _, kv := range kvs {
 		question = entry.AppendVersion(question, kv)
 	}
+	values, err := v.askForValues(ctx, name, question, len(kvs))
+	if err != nil || v.archive.SpilledRevision() == 0 || v.history.Current() == nil {
+		return values, err
+	}
+	var places []int
+	question = []byte{askSpilledValues}
+	for i, kv := range kvs {
+		if len(values[i]) == 0 && !v.history.Current().Get(kv.Key).Equal(kv) {
+			places, question = append(places, i), entry.AppendVersion(codec.AppendBytes(question, kv.Key), kv)
+		}
+	}
+	if len(places) == 0 {
+		return values, nil
+	}
+	if spilled, err := v.askForValues(ctx, name, question, len(places)); err == nil { // an earlier release answers nothing
+		for j, i := range places {
+			values[i] = spilled[j]
+		}
+	}
+	return values, nil
+}
+
+func (v *valueSources) askForValues(ctx context.Context, name string, question []byte, count int) ([][]byte, error) {
 	answer, err := v.transport.Call(ctx, name, question)
 	if err != nil {
 		return nil, err
 	}
-	r, values := codec.NewReader(answer), make([][]byte, len(kvs))
+	r, values := codec.NewReader(answer), make([][]byte, count)
 	for i := range values {
 		values[i] = r.Bytes()
 	}
@@ -72,23 +96,35 @@ func (v *valueSources) Values(ctx context.Context, name string, kvs []*entry.Key
 }
 
 func (c *calls) answerValues(ctx context.Context, question *codec.Reader) (answer []byte) {
-	var kvs []*entry.KeyValue
+	kvs := readVersions(question, func() []byte { return nil })
+	c.history.WithLocalValues(ctx, kvs, func(values [][]byte) { answer = encodeValues(values) })
+	return answer
+}
+
+func (c *calls) answerSpilledValues(ctx context.Context, question *codec.Reader) []byte {
+	return encodeValues(c.history.SpilledValues(ctx, readVersions(question, question.Bytes)))
+}
+
+// readVersions returns none if the question is malformed.
+func readVersions(question *codec.Reader, readKey func() []byte) (kvs []*entry.KeyValue) {
 	for question.Len() > 0 {
-		kv := entry.ReadVersion(question, nil, new(entry.KeyValue))
+		kv := entry.ReadVersion(question, readKey(), new(entry.KeyValue))
 		if kv == nil || question.Err() != nil {
 			return nil
 		}
 		kvs = append(kvs, kv)
 	}
-	c.history.WithLocalValues(ctx, kvs, func(values [][]byte) {
-		bytes := 0
-		for _, value := range values {
-			bytes += len(value) + 4
-		}
-		answer = make([]byte, 0, bytes)
-		for _, value := range values {
-			answer = codec.AppendBytes(answer, value)
-		}
-	})
+	return kvs
+}
+
+func encodeValues(values [][]byte) []byte {
+	bytes := 0
+	for _, value := range values {
+		bytes += len(value) + 4
+	}
+	answer := make([]byte, 0, bytes)
+	for _, value := range values {
+		answer = codec.AppendBytes(answer, value)
+	}
 	return answer
 }

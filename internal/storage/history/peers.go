@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 	"github.com/cairn-kv/cairn/internal/storage/history/peers"
 )
 
@@ -38,6 +39,52 @@ func (h *History) WithLocalValues(ctx context.Context, kvs []*entry.KeyValue, us
 		}
 	}
 	use(values)
+}
+
+// SpilledValues returns the stored form of each of kvs that the spill has, or else nil: in the entry that wrote it, or
+// in the one that replaced it. A light node's own spill lacks most of the latter.
+func (h *History) SpilledValues(ctx context.Context, kvs []*entry.KeyValue) [][]byte {
+	values, spilled := make([][]byte, len(kvs)), h.archive.Spilled()
+	if len(spilled.Chunks) == 0 || h.Current() == nil {
+		return values
+	}
+	done, err := h.awaitTurn(ctx, h.loaders, min(int64(len(kvs))*valueReadBytes, h.options.loadBytesMax()), spilled.Tip.Revision)
+	if err != nil {
+		return values
+	}
+	defer done()
+	var mu sync.Mutex // guards values
+	keep := func(i int, value []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		values[i] = slices.Clone(value)
+	}
+	// An error only leaves values out, and the reader has reported any damage.
+	rest, _ := h.archive.ReadSpilledValues(ctx, kvs, keep)
+	var picks []chunk.Pick
+	places := map[entry.ValueID]int{}
+	for i, kv := range rest {
+		if kv == nil {
+			continue
+		}
+		key := entry.RangeOf(kv.Key, nil)
+		if next := h.NextChange(key, max(kv.ModRevision, spilled.Floor.Revision)+1, 1); next <= spilled.Tip.Revision {
+			picks, places[kv.ValueID()] = append(picks, chunk.Pick{Revision: next, Keys: key}), i
+		}
+	}
+	_ = h.Fetch(ctx, chunk.Picking(picks...), inOrderVisitor(func(records []entry.Record) {
+		for _, r := range records {
+			for _, kv := range r.Previous {
+				if kv == nil || !kv.Value.Large() || kv.NeedsLoading() {
+					continue
+				}
+				if i, wanted := places[kv.ValueID()]; wanted {
+					keep(i, kv.Value.Stored())
+				}
+			}
+		}
+	}))
+	return values
 }
 
 // HasEveryValue reports whether it has read all the live values from this node's cache before ctx ended. A disk

@@ -135,3 +135,30 @@ func TestWhatLeftMemoryJustBeforeAnOutageIsNotReadBackFromTheBucket(t *testing.T
 		})
 	}
 }
+
+func TestTheSpillGivesAnotherNodeEveryValueThatAnOutageHasReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 10, BlockBytes: 64, Values: values.Options{MemoryBytes: 1 << 20}})
+		var asked []*entry.KeyValue
+		for round := range 4 {
+			for i := range 20 {
+				key := fmt.Sprint("key", i)
+				if kv := n.History.Current().Get([]byte(key)); kv != nil {
+					asked = append(asked, kv.Unloaded())
+				}
+				n.Put(key, fmt.Sprintf("%0*d", 400+i*i*20, n.Revision()))
+			}
+			if time.Sleep(time.Second); round == 0 {
+				n.Flush()
+				n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
+			} else {
+				n.Spill()
+			}
+		}
+		for i, value := range n.History.SpilledValues(t.Context(), asked) {
+			if !asked[i].ValueID().Matches(value) {
+				t.Errorf("it has %d bytes for %s of revision %d", len(value), asked[i].Key, asked[i].ModRevision)
+			}
+		}
+	})
+}
