@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,8 +53,10 @@ func TestANodeWithNoRoomForACheckpointSaysSoAndStopsNoRollout(t *testing.T) {
 
 func TestAValueThatNoDiskHasRoomForOutlivesRotInTheBucket(t *testing.T) {
 	known.SlowBug(t, "unshown-N4", "is damaged")
-	q := beginQuietOnDisks(t, 170<<20)
-	q.outgrowLogs()
+	q := beginQuietOnDisks(t, 100<<20)
+	q.put(8000, "a")
+	q.put(1<<20, slices.Repeat([]string{"ballast"}, 80)...) // so that no log has it any more
+	q.put(40, "ballast")
 	q.killAll()
 	q.rot("a")
 	for _, n := range q.cluster.Nodes() {

@@ -169,6 +169,19 @@ func TestALightNodeSavesOnlyWhatIsWhole(t *testing.T) {
 	})
 }
 
+// Otherwise the voters would send the operator to it for a snapshot, and it would try to save values that it never had.
+func TestALightNodeRanksItsLogOnlyAsFarAsThatIsWhole(t *testing.T) {
+	p := thinPlan("y")
+	p.config.FlushInterval = 10 * second
+	tell(t, p, func(w *world) {
+		light := w.thinOut()[0].process
+		unflushedThin := func(r entry.Record) bool { return r.Thin() && r.Index > w.head.Tip.Index }
+		w.until("it has a thin entry that the bucket lacks", func() bool { return slices.ContainsFunc(light.recent, unflushedThin) })
+		thin := light.recent[slices.IndexFunc(light.recent, unflushedThin)]
+		w.expect(light.replica.Reach().Index < thin.Index, "it reaches only to before that")
+	})
+}
+
 func TestALightNodeWithThinEntriesOutlastsAnOutage(t *testing.T) {
 	p := thinPlan("y", "x")
 	p.config.BacklogBytes, p.config.RecentBytes = 256<<10, 16<<10
