@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 func TestTheRoomForAFolderIsThatOfTheDiskItLeadsTo(t *testing.T) {
@@ -12,10 +14,11 @@ func TestTheRoomForAFolderIsThatOfTheDiskItLeadsTo(t *testing.T) {
 	if free, err := freeBytesFor(dir, folder); err != nil || free == 0 {
 		t.Errorf("a folder that does not exist yet has room for %d bytes: %v", free, err)
 	}
-	if err := os.Symlink("/proc", folder); err != nil { // which has no room
+	if err := os.Symlink("/proc", folder); err != nil { // whose room is that of no real disk
 		t.Fatal(err)
 	}
-	if free, err := freeBytesFor(dir, folder); err != nil || free != 0 {
-		t.Errorf("a link to a full file system has room for %d bytes: %v", free, err)
+	want, _ := wal.OS.FreeBytes("/proc")
+	if free, err := freeBytesFor(dir, folder); err != nil || free != want {
+		t.Errorf("a link to another file system has room for %d bytes, and not %d: %v", free, want, err)
 	}
 }

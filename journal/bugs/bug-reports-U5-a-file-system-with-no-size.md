@@ -6,4 +6,4 @@
 
 **Fix.** With no blocks in all it reports ample room. Every measure of free room goes through that call. Should such a file system fill up, the writes say so.
 
-**Test.** `TestAFileSystemThatReportsNoSizeIsNotFull`.
+**Test.** `TestAFileSystemThatReportsNoSizeIsNotFull`. `TestTheRoomForAFolderIsThatOfTheDiskItLeadsTo` used /proc as a full disk, and now requires that file system's own figure.
