@@ -4,7 +4,7 @@
 
 **Cause.** `writeback.Start` dropped the result of `sync_file_range`. Linux reports a failed write once for each descriptor, so the `fdatasync` that followed succeeded.
 
-**Fix.** `Start` and `WriteAt` return the error. The checkpoint then keeps its older files, and the node reports trouble.
+**Fix.** `Start` and `WriteAt` return the error. The checkpoint then keeps its older files, and the node reports trouble. A first version also failed a write where a sandbox refused the call, which a review caught: `ENOSYS`, `EOPNOTSUPP`, `EPERM` and `EINVAL` are ignored. `ESPIPE` is only for files that are not regular ones.
 
 **Elsewhere.**
 

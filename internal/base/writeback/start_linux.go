@@ -21,7 +21,8 @@ func Start(f *os.File, offset, length int64) error {
 			err = unix.SyncFileRange(int(fd), 0, offset, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 		}
 	})
-	if err == nil || errors.Is(err, errors.ErrUnsupported) {
+	// A sandbox or a file system that refuses the call says nothing of the data. A failed write can have many numbers, so those are not listed.
+	if err == nil || errors.Is(err, errors.ErrUnsupported) || err == unix.EPERM || err == unix.EINVAL {
 		return closed
 	}
 	return &os.PathError{Op: "sync_file_range", Path: f.Name(), Err: err}

@@ -18,3 +18,14 @@ func TestAWriteFailsIfItsPiecesCannotBeHandedToTheDisk(t *testing.T) {
 		t.Errorf("it returns %v", err)
 	}
 }
+
+func TestACallThatTheSystemRefusesIsNoFailedWrite(t *testing.T) {
+	f, err := os.CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := Start(f, -1, 0); err != nil { // EINVAL
+		t.Error(err)
+	}
+}
