@@ -116,3 +116,57 @@ func TestAStartGivesUpOnlyABacklogThatTheBucketIsShownToHold(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatARunningNodeDropsIsKeptForARecoveryUnlessTheBucketHasIt(t *testing.T) {
+	for _, cloned := range []bool{true, false} {
+		home := archivetest.NewLeader(t, archivetest.Small, archive.Policy{})
+		home.Run(2, 10)
+		known, clone := home.Head(), home.CopyBucket()
+		home.Run(1, 3)
+		d := protocol.Dropped{Seen: known.Mark(), Base: known.Tip}
+		archivetest.Must(0, home.Reader().Records(t.Context(), home.Latest.Manifest, func(r entry.Record) error {
+			if r.Index > known.Tip.Index {
+				d.Entries = append(d.Entries, r.Entry)
+			}
+			return nil
+		}))
+		unflushed, next := clone.CopyBucket(), home
+		if cloned {
+			next = clone
+		}
+		next.TakeOver()
+		next.Run(2, 10)
+
+		m := &member{running: t.Context(), deps: &deps{Config: Config{DataDir: t.TempDir()}, logger: slog.New(slog.DiscardHandler), archive: next.Reader()}}
+		m.diskSpareBytes = func() (int64, error) { return 2 * diskReserveBytes, nil }
+		m.head.Store(new(next.Head()))
+		var err error
+		if m.log, _, err = wal.Open(wal.OS, m.DataDir, wal.Options{Cluster: known.Cluster}); err != nil {
+			t.Fatal(err)
+		}
+		defer m.log.Close()
+		m.keepDropped(d)
+		m.tasks.Wait()
+
+		m.bucket, m.archive = unflushed.Bucket, unflushed.Reader()
+		archivetest.Must(0, m.saveAside(t.Context()))
+		tails, err := rebuild.Tails(t.Context(), m.archive, &known, archivetest.Must(m.archive.SavedLogs(t.Context(), known.Cluster)))
+		if found := len(tails) == 1 && tails[0].Last() == d.Last(); err != nil || found != cloned {
+			t.Errorf("cloned: %t, and a recovery would find %v, %v", cloned, tails, err)
+		}
+	}
+}
+
+// The mark is written as soon as a head is taken, and the log gives way only once the restore has ended.
+func TestAStartSetsAsideALogThoughItsDiskHasNotedTheHeadThatDisplacesIt(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	v := archivetest.Must(m.archive.CurrentHead(t.Context()))
+	unflushed := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{})
+	v.Epoch, v.Tip = 2, entry.Position{Epoch: 2, Index: 9}
+	v.Floor = v.Tip
+	err := m.guardLog(t.Context(), m.log, protocol.Start{Head: v, Base: entry.Origin, Entries: []*entry.Entry{unflushed}}, v.Mark())
+	if kept, _ := filepath.Glob(filepath.Join(m.DataDir, asideDir, "*")); err != nil || len(kept) != 1 || readMark(kept[0]).Epoch != 1 {
+		t.Errorf("it has set aside %v: %v", kept, err)
+	}
+}

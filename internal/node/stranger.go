@@ -161,8 +161,15 @@ func (m *member) refuseStranger(ctx context.Context, h *head.Head) error {
 	if refuted || kinship == archive.OffHistory {
 		return fmt.Errorf("%w, or --bucket leads to a clone of the store: its history lacks confirmed writes through revision %d", head.RolledBack, committed.Revision)
 	}
+	if err == nil && kinship == archive.Unproven && known.Tip.Index < spilled.Tip.Index && committed.Index <= h.Tip.Index {
+		m.end(errUnproven)
+		return errUnproven
+	}
 	return err
 }
+
+// errUnproven has a node start over, and so set aside a backlog that it would otherwise delete as flushed.
+var errUnproven = fmt.Errorf("%w, or by a head whose history is not shown to hold this node's backlog", errSuperseded)
 
 // findIn looks for a position in h's history. The endpoint may lead home again meanwhile, where h's objects
 // are missing. That is no damage to this node's bucket, and no reason to take h.

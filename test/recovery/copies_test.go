@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http/httptest"
@@ -104,6 +105,7 @@ func TestNodesWhoseBucketHasAllTheirWritesRefuseACloneThatLacksSome(t *testing.T
 const (
 	clonedBeforeAFlush    = "cloned, before writes that have all reached the bucket"
 	clonedWithASlowHead   = "cloned, with a slow head"
+	clonedWithoutHistory  = "cloned, and keeps hardly any history"
 	adoptedInAnOutage     = "recovered by the same URL in an outage"
 	adoptedInAQuietOutage = adoptedInAnOutage + " with no writes"
 )
@@ -118,10 +120,89 @@ func TestNodesWhoseBucketHasAllTheirWritesRefuseACopyThatWasAdoptedAtTheirURL(t 
 	visitACopy(t, adoptedInAQuietOutage, "leads to a copy")
 }
 
+// The nodes cannot tell such a clone from their own bucket after a long absence.
+func TestARecoveryKeepsTheBacklogOfNodesThatHaveFollowedAClone(t *testing.T) {
+	t.Parallel()
+	for _, killed := range []bool{false, true} {
+		t.Run(fmt.Sprint("killed there: ", killed), func(t *testing.T) {
+			s, goHome := leadToACopy(t, clonedWithoutHistory)
+			for _, n := range s.Nodes() {
+				s.awaitMention(n, "set aside the backlog")
+				s.must(n.AwaitReady(s.ctx))
+			}
+			if killed {
+				s.killAll()
+			}
+			goHome()
+			for _, n := range s.Nodes() {
+				if killed {
+					s.must(n.Start())
+					n.MayExit()
+				}
+				s.awaitMention(n, "entries that this node had set aside")
+			}
+			gone := "stranger"
+			if killed {
+				gone = strings.Join(names(s.Nodes()), ",")
+				for _, n := range s.Nodes() {
+					_ = n.AwaitExit(s.ctx) // they refuse their own bucket
+					s.must(n.WipeDisk())
+				}
+			}
+			said, err := s.cairn("yes\n", "recover", "--accept-loss", "--give-up", gone, assumeStopped)
+			if strings.Contains(said, `has no node "stranger"`) { // one of the nodes has replaced it at the clone
+				_, err = s.cairn("yes\n", "recover", "--accept-loss")
+			}
+			s.must(err)
+			if killed {
+				s.startAll()
+			}
+			s.requireAllKept()
+		})
+	}
+}
+
+func TestNodesThatMeetACloneWithoutHistoryAnswerNoReadThatLacksTheirWrites(t *testing.T) {
+	known.SlowBug(t, "unshown-N12", "was confirmed at revision")
+	s, _ := leadToACopy(t, clonedWithoutHistory)
+	for _, n := range s.Nodes() {
+		s.must(cluster.Await(s.ctx, n.Name+" to judge the clone", func(context.Context) error {
+			if strings.Contains(n.Log(), "leader=stranger") {
+				return nil
+			}
+			return mustMention(n.Log(), "leads to a clone")
+		}))
+	}
+	if !strings.Contains(s.Nodes()[0].Log(), "leads to a clone") {
+		s.requireAllKept()
+	}
+}
+
 // visitACopy leads a cluster that has a backlog to a copy that has got further, and then home.
 func visitACopy(t *testing.T, kind, complaint string) *lossScene {
+	s, goHome := leadToACopy(t, kind)
+	for _, n := range s.Nodes() {
+		s.must(cluster.Await(s.ctx, n.Name+" to refuse the copy", func(context.Context) error {
+			if strings.Contains(n.Log(), "starting over") {
+				t.Fatal(n.Name, "has given up its own bucket for the copy")
+			}
+			if strings.Contains(n.Log(), "leader=stranger") {
+				t.Fatal(n.Name, "has followed the copy's leader")
+			}
+			return mustMention(n.Log(), complaint)
+		}))
+	}
+	goHome()
+	return s
+}
+
+func leadToACopy(t *testing.T, kind string) (_ *lossScene, goHome func()) {
 	s, leadTo := startBehindAName(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
 	s.writeSome("early")
+	if kind == clonedWithoutHistory { // none is dropped before that
+		_, err := s.AwaitHead(s.ctx, "the settings", func(h head.Head) bool { return h.Keep.OutageLease > 0 })
+		s.must(err)
+	}
 	for _, n := range s.Nodes() {
 		s.must(n.Stop(s.ctx))
 	}
@@ -171,11 +252,18 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 	for h, _ := onCopy.Head(s.ctx); h.Epoch <= last.Epoch; h, _ = onCopy.Head(s.ctx) {
 		s.must(errors.Join(stranger.Stop(s.ctx), stranger.Start(), stranger.AwaitReady(s.ctx)))
 	}
+	if kind == clonedWithoutHistory {
+		stranger.Flags = append(stranger.Flags, "--snapshot-bytes", "10000")
+		s.must(errors.Join(stranger.Stop(s.ctx), stranger.Start(), stranger.AwaitReady(s.ctx)))
+		s.must(s.command(s.ctx, "set", "--endpoints", stranger.ClientAddress, "retention=1s", "restore-period=1s", "delete-grace=1s").Run())
+	}
 	var stops []func()
 	for range 20 {
 		stops = append(stops, onCopy.keepWriting())
 	}
-	_, err = onCopy.AwaitHead(s.ctx, "the copy to get further", func(h head.Head) bool { return h.Tip.Index > 250 && last.Mark().Check(&h) == nil })
+	_, err = onCopy.AwaitHead(s.ctx, "the copy to get further", func(h head.Head) bool {
+		return h.Tip.Index > 250 && last.Mark().Check(&h) == nil && (kind != clonedWithoutHistory || h.Floor.Index > 250)
+	})
 	for _, stop := range stops {
 		stop()
 	}
@@ -185,20 +273,12 @@ func visitACopy(t *testing.T, kind, complaint string) *lossScene {
 		onCopy.headDelay = 700 * time.Millisecond
 	}
 	leadTo(onCopy)
-	for _, n := range s.Nodes() {
-		s.must(cluster.Await(s.ctx, n.Name+" to refuse the copy", func(context.Context) error {
-			if strings.Contains(n.Log(), "starting over") {
-				t.Fatal(n.Name, "has given up its own bucket for the copy")
-			}
-			if strings.Contains(n.Log(), "leader=stranger") {
-				t.Fatal(n.Name, "has followed the copy's leader")
-			}
-			return mustMention(n.Log(), complaint)
-		}))
+	return s, func() {
+		if leadTo(s); kind == clonedWithoutHistory {
+			stranger.Kill() // its followers would not look at the head
+		}
+		reconnect()
 	}
-	leadTo(s)
-	reconnect()
-	return s
 }
 
 // setEndpoints makes s's identity list the endpoints of those stores.

@@ -23,7 +23,7 @@ type SavedLog struct {
 	Sealed bool `json:"sealed,omitempty"`
 	// By is the process that saved a sealed log. A later one has sealed nothing, and may have taken in more.
 	By entry.Incarnation `json:"by,string,omitempty"`
-	// Partial says that it is only a piece of a damaged log. If it has entries, only the index of Base is known.
+	// Partial says that it is only a piece of a log that was damaged or set aside. If it has entries, only the index of Base is known.
 	Partial bool `json:"partial,omitempty"`
 	// Retired are the encryption keys that the node has seen the cluster give up.
 	Retired []KeyID `json:"retired_keys,omitempty"`

@@ -200,6 +200,9 @@ func (m *Machine) dropAfter(index entry.Index) {
 	if index < m.settled {
 		panic(fmt.Sprintf("protocol: dropping the log after %d, but it is committed through %d", index, m.settled))
 	}
+	if m.log.position(index+1).Epoch != m.led { // a leader knows that it has not confirmed its own
+		m.noteDropped()
+	}
 	m.log.dropAfter(index)
 	if !m.restore.needed {
 		m.app.DropAfter(index)

@@ -100,9 +100,11 @@ func (m *Machine) rebase(at entry.Position, source string) {
 	m.logger.Info("restored from the "+source, "tip", at, "local_entries_after_it", m.log.items.Len())
 }
 
-// restartLog replaces a log that does not pass through a flushed tip. The bucket
-// always wins, so such a log holds nothing of worth.
+// restartLog replaces a log that does not pass through a flushed tip. The bucket always wins.
 func (m *Machine) restartLog(tip entry.Position) {
+	if last := m.log.last(); last.Epoch != tip.Epoch || last.Epoch != m.head.Epoch { // or else it has only fallen behind its leader
+		m.noteDropped()
+	}
 	m.log, m.settled = log{base: tip}, tip.Index
 	m.disk.synced, m.disk.replace = 0, true
 	if m.source != nil {

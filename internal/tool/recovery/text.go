@@ -47,7 +47,7 @@ func (p *Plan) describeSources(s *strings.Builder) {
 		case p.roll.isCurrent(l):
 			fmt.Fprintf(s, "  %s saved its log, which reaches revision %d\n", l.Node, l.Last.Revision)
 		case l.Partial:
-			fmt.Fprintf(s, "  %s saved a piece of a damaged log, which reaches revision %d\n", l.Node, l.Last.Revision)
+			fmt.Fprintf(s, "  %s saved a piece of a log that was damaged or set aside, which reaches revision %d\n", l.Node, l.Last.Revision)
 		case slices.Contains(unheard, l.Node):
 			fmt.Fprintf(s, "  %s saved a log that reaches revision %d, but may have run since, or on another disk\n", l.Node, l.Last.Revision)
 		}
