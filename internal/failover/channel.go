@@ -3,9 +3,6 @@ package failover
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,13 +11,11 @@ import (
 	"google.golang.org/grpc/attributes"
 	"google.golang.org/grpc/balancer"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 )
@@ -181,12 +176,12 @@ func (c *Channel) tryPick(ctx context.Context) (_ *grpcclient.Conn, done func(ba
 	} else if err != nil {
 		return nil, nil, nil, err
 	}
-	conn := result.SubConn.(*subConn).conn.Load()
-	if conn == nil { // it has just ended, and the pool is being told
+	conn, changed := result.SubConn.(*subConn).withRoom(state.replaced)
+	if conn == nil {
 		result.Done(balancer.DoneInfo{})
-	} else {
-		conn.Label(result.Metadata)
+		return nil, nil, changed, nil
 	}
+	conn.Label(result.Metadata)
 	return conn, result.Done, state.replaced, nil
 }
 
@@ -206,80 +201,3 @@ func (h poolHost) NewSubConn(addresses []resolver.Address, o balancer.NewSubConn
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
-
-// A subConn is the part of balancer.SubConn that a pool uses.
-type subConn struct {
-	balancer.SubConn // nil
-
-	address resolver.Address
-	creds   credentials.TransportCredentials
-	report  func(balancer.SubConnState)
-	ended   func(tags []any)
-	ctx     context.Context // ends with Shutdown, and so does the goroutine of Connect
-	cancel  context.CancelFunc
-	conn    atomic.Pointer[grpcclient.Conn] // nil unless it is connected
-	pause   time.Duration                   // after the last attempt to connect
-}
-
-// Connect tries once, and reports the state Idle when it is time to try again.
-func (s *subConn) Connect() {
-	go func() {
-		if err := s.serve(); err != nil {
-			s.report(balancer.SubConnState{ConnectivityState: connectivity.TransientFailure, ConnectionError: err})
-			b := reconnect.Backoff
-			s.pause = min(max(b.BaseDelay, time.Duration(b.Multiplier*float64(s.pause))), b.MaxDelay)
-			_ = wait.Sleep(s.ctx, time.Duration(float64(s.pause)*(1+b.Jitter*(2*rand.Float64()-1)))) // the context is looked at next
-		}
-		if s.ctx.Err() == nil {
-			s.report(balancer.SubConnState{ConnectivityState: connectivity.Idle})
-		}
-	}()
-}
-
-// serve connects, and serves the connection until that ends. It fails only if it cannot connect.
-func (s *subConn) serve() error {
-	connecting, cancel := context.WithTimeout(s.ctx, reconnect.MinConnectTimeout)
-	defer cancel()
-	raw, err := new(net.Dialer).DialContext(connecting, "tcp", s.address.Addr)
-	if err != nil {
-		return err
-	}
-	defer raw.Close()
-	defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-	stopTimeout := context.AfterFunc(connecting, func() { raw.Close() })
-	conn, err := s.greet(connecting, raw)
-	if inTime := stopTimeout(); !inTime {
-		return fmt.Errorf("no answer in %v", reconnect.MinConnectTimeout)
-	}
-	if err != nil {
-		return err
-	}
-	s.conn.Store(conn)
-	defer s.conn.Store(nil)
-	s.report(balancer.SubConnState{ConnectivityState: connectivity.Ready})
-	conn.OnGoAway = func() {
-		s.conn.Store(nil)
-		s.report(balancer.SubConnState{ConnectivityState: connectivity.Idle})
-	}
-	conn.Serve()
-	return nil
-}
-
-func (s *subConn) greet(ctx context.Context, raw net.Conn) (*grpcclient.Conn, error) {
-	socket, _, err := s.creds.ClientHandshake(ctx, s.address.ServerName, raw)
-	if err != nil {
-		return nil, fmt.Errorf("the TLS handshake failed: %w", err)
-	}
-	scheme := "http"
-	if s.creds.Info().SecurityProtocol == "tls" {
-		scheme = "https"
-	}
-	return grpcclient.New(socket, scheme, s.address.ServerName, s.ended)
-}
-
-// GetOrBuildProducer is called only as the state Ready is reported.
-func (s *subConn) GetOrBuildProducer(b balancer.ProducerBuilder) (balancer.Producer, func()) {
-	return b.Build(s.conn.Load())
-}
-
-func (s *subConn) Shutdown() { s.cancel() }

@@ -49,6 +49,10 @@ func explainStranger(err error) error {
 	if extension.MetStranger(err) {
 		return errStranger
 	}
+	// gRPC makes a code of a balancer's error page, which would pass for a node's answer.
+	if why := status.Convert(err); !transient(err) && strings.HasPrefix(why.Message(), "unexpected HTTP status code") {
+		return status.Error(codes.Internal, why.Message())
+	}
 	return err
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"math"
 	mathrand "math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -231,12 +233,16 @@ func (w *write) resolve(ctx context.Context, failure error) error {
 	return w.loop.retrier.Unknown(w.sender.label(w.id), cmp.Or(ctx.Err(), failure))
 }
 
-// refused reports whether err shows that the copy it answers was not applied.
+// refusersWords begin the errors of a node or a proxy, and that of credentials that kept a call from being sent.
+var refusersWords = []string{"etcdserver: ", "cairn: ", "transport: per-RPC creds "}
+
+// refused reports whether err shows that the copy it answers was not applied. A code alone
+// does not, since a balancer that has lost a node's answer may give any in its place.
 func refused(err error) bool {
-	switch status.Code(err) {
+	switch why := status.Convert(err); why.Code() {
 	case codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition, codes.OutOfRange,
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
-		return true
+		return slices.ContainsFunc(refusersWords, func(words string) bool { return strings.HasPrefix(why.Message(), words) })
 	}
 	return requestid.IsRefused(err) || isNoLeader(err) ||
 		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)

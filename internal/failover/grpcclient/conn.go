@@ -52,6 +52,7 @@ type Conn struct {
 	scheme, authority string
 	ended             func(tags []any)
 	label             atomic.Value  // a metadata.MD
+	streamsMax        atomic.Uint32 // that the server allows, or 0 if it has not said
 	written           chan struct{} // wakes the writer
 
 	// These belong to the reader.
@@ -205,6 +206,18 @@ func (c *Conn) idle() bool {
 	return len(c.streams) == 0
 }
 
+// HasRoom reports whether the server allows another call on c. It leaves a quarter of
+// the streams for the calls that have just been told the same, and for those that can use no other connection.
+func (c *Conn) HasRoom() bool {
+	allowed := int(c.streamsMax.Load())
+	if allowed == 0 {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.streams) < allowed-allowed/4
+}
+
 func (c *Conn) find(id uint32) *stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -257,6 +270,8 @@ func (c *Conn) applySetting(setting http2.Setting) error {
 	switch setting.ID {
 	case http2.SettingHeaderTableSize:
 		c.encoder.SetMaxDynamicTableSize(setting.Val)
+	case http2.SettingMaxConcurrentStreams:
+		c.streamsMax.Store(setting.Val)
 	case http2.SettingInitialWindowSize:
 		for _, s := range c.streams {
 			s.growWindow(int(setting.Val) - c.streamWindow)
@@ -271,6 +286,8 @@ func (c *Conn) register(s *stream, fields []string) error {
 	switch {
 	case c.err != nil:
 		return c.err
+	case c.streamsMax.Load() > 0 && len(c.streams) >= int(c.streamsMax.Load()):
+		return status.Error(codes.Unavailable, "cairn: the connection to a node has all the streams that it may")
 	case c.nextID > math.MaxInt32:
 		c.socket.Close()
 		return status.Error(codes.Unavailable, "cairn: the connection to a node has used up its stream ids")

@@ -202,7 +202,7 @@ func (s *State) editKeys(revision int64, edits []keyEdit, replaced []*entry.KeyV
 		if old != nil && current == nil {
 			s.deleted.add(old.Key, revision)
 		}
-		if old != nil && current == nil && isPlace(old) {
+		if old != nil && current == nil && mayBePlace(old) {
 			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), revision}})
 		}
 	})

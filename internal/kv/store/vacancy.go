@@ -33,6 +33,11 @@ func isPlace(kv *entry.KeyValue) bool {
 	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, strconv.AppendInt(append(buffer[:0], '/'), kv.Lease, 16))
 }
 
+// mayBePlace is isPlace for any lease, since a Proclaim can move a place to another.
+func mayBePlace(kv *entry.KeyValue) bool {
+	return kv.Lease != 0 && bytes.HasSuffix(bytes.TrimRight(kv.Key, "-0123456789abcdef"), []byte("/"))
+}
+
 func (t *vacancyTable) add(deleted []edit[vacancy], revision int64) {
 	if t.byKey.len()+len(deleted) > vacanciesMax {
 		*t = vacancyTable{since: revision}

@@ -51,7 +51,8 @@ func (s electionService) Campaign(ctx context.Context, r *v3electionpb.CampaignR
 }
 
 func (s electionService) Proclaim(ctx context.Context, r *v3electionpb.ProclaimRequest) (*v3electionpb.ProclaimResponse, error) {
-	put, err := s.asElected(ctx, r.Leader, store.Put(&pb.PutRequest{Key: r.Leader.GetKey(), Value: r.Value, IgnoreLease: true}))
+	lease := r.Leader.GetLease() // with none, etcd would move the key to a new lease that nobody renews
+	put, err := s.asElected(ctx, r.Leader, store.Put(&pb.PutRequest{Key: r.Leader.GetKey(), Value: r.Value, Lease: lease, IgnoreLease: lease == 0}))
 	if err == nil && !put.Succeeded {
 		err = errNotElected
 	}

@@ -519,3 +519,24 @@ func TestALateProclamationOrResignationLeavesALaterTermAlone(t *testing.T) {
 		t.Error("the place has changed")
 	}
 }
+
+func TestAProclamationMovesTheKeyToTheLeaseThatItNames(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID)}
+	land := f.abandonCampaign(t, r)
+	won, other := must(f.elections().Campaign(ctx, r)).Leader, int64(must(f.Grant(ctx, 60)).ID)
+	for _, c := range []struct {
+		named, want int64
+		err         error
+	}{{99, r.Lease, rpctypes.ErrGRPCLeaseNotFound}, {0, r.Lease, nil}, {other, other, nil}} {
+		won.Lease = c.named
+		err := failure(f.elections().Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won}))
+		if got := f.node.History.Current().Get(won.Key).Lease; !errors.Is(err, c.err) || got != c.want {
+			t.Errorf("with lease %d it got %v, and the key has lease %d", c.named, err, got)
+		}
+	}
+	resigned := must(f.elections().Resign(ctx, &v3electionpb.ResignRequest{Leader: won})).Header.Revision
+	if land(); f.node.History.Current().Revision() != resigned {
+		t.Error("a late call has brought the key back")
+	}
+}

@@ -27,35 +27,48 @@ const (
 
 // DecodedBytes returns what decoding a message into m is charged, beside its bytes.
 func DecodedBytes(encoded []byte, m proto.Message) int64 {
-	n, levels := listBytes(encoded, m.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
+	n, levels := listBytes(encoded, m.ProtoReflect().Descriptor())
 	if n += LevelBytes * int64(max(levels-LevelsFree, 0)); n > DecodedBytesFree {
 		return n
 	}
 	return 0
 }
 
-// listBytes also returns how deep the message goes. It stops where decoding would fail.
-func listBytes(b []byte, d protoreflect.MessageDescriptor, depth int) (total int64, levels int) {
-	for fields := d.Fields(); len(b) > 0 && depth >= 0; {
-		number, kind, size := protowire.ConsumeField(b)
-		if size < 0 {
-			break
+// listBytes also returns how deep the message goes. It does not recurse, or it would itself take the stack that has yet to be charged.
+func listBytes(b []byte, d protoreflect.MessageDescriptor) (total int64, levels int) {
+	type part struct {
+		b      []byte
+		fields protoreflect.FieldDescriptors
+		level  int
+	}
+	for parts := append(make([]part, 0, 8), part{b, d.Fields(), 0}); len(parts) > 0; {
+		p := &parts[len(parts)-1]
+		number, kind, tag := protowire.ConsumeTag(p.b)
+		if kind == protowire.StartGroupType { // no client sends one, so the rest is taken to be as bad as it could be
+			total, levels = total+ItemBytes*int64(len(p.b)/2), max(levels, p.level+len(p.b)/2)
+			tag = -1
 		}
-		whole, f := b[:size], fields.ByNumber(number)
-		if kind == protowire.StartGroupType { // no client sends one, so it is taken to be as deep as it could be
-			levels = max(levels, min(size/2, protowire.DefaultRecursionLimit))
+		size := -1
+		if tag > 0 {
+			size = protowire.ConsumeFieldValue(number, kind, p.b[tag:])
 		}
-		if b = b[size:]; f == nil {
+		if size < 0 { // it has ended, or decoding would fail here
+			parts = parts[:len(parts)-1]
 			continue
 		}
 		var content []byte
 		if kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(whole)
-			content, _ = protowire.ConsumeBytes(whole[tag:])
+			content, _ = protowire.ConsumeBytes(p.b[tag:])
 		}
-		if f.Message() != nil {
-			n, within := listBytes(content, f.Message(), depth-1)
-			total, levels = total+n, max(levels, within+1)
+		f, level := p.fields.ByNumber(number), p.level+1
+		if p.b = p.b[tag+size:]; len(p.b) == 0 {
+			parts = parts[:len(parts)-1]
+		}
+		if f == nil {
+			continue
+		}
+		if f.Message() != nil && level <= protowire.DefaultRecursionLimit {
+			parts, levels = append(parts, part{content, f.Message().Fields(), level}), max(levels, level)
 		}
 		switch {
 		case !f.IsList():

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -21,6 +22,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
@@ -306,6 +308,103 @@ func TestACopyThatABalancerSendsAgainIsNotAppliedAtTheSameNodeOrAtAnotherProxy(t
 		_, _ = io.Copy(io.Discard, late.Body)
 		if late.Body.Close(); told.Succeeded || node.History.Current().Get(key) != nil {
 			t.Errorf("%s: its compare failed, and then it was applied", route)
+		}
+	}
+}
+
+// front returns the address of a balancer that has a handler, and allows so many streams on a connection. pass takes a call to the backend.
+func front(t *testing.T, backend string, streams int, handle func(w http.ResponseWriter, r *http.Request, pass http.Handler)) string {
+	h2c := new(http.Protocols)
+	h2c.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{Protocols: h2c}
+	pass := &httputil.ReverseProxy{Transport: transport, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", backend
+	}}
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w, r, pass) }))
+	s.Config.Protocols, s.Config.HTTP2 = h2c, &http.HTTP2Config{MaxConcurrentStreams: streams}
+	s.Start()
+	t.Cleanup(func() { s.CloseClientConnections(); s.Close(); transport.CloseIdleConnections() })
+	return s.Listener.Addr().String()
+}
+
+// behind returns a client that reaches an address by package client, or by a proxy.
+func behind(t *testing.T, route, address string) *clientv3.Client {
+	if route == "proxy" {
+		return dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}}))
+	}
+	return dial(t, clientv3.Config{DialOptions: client.DialOptions()}, address)
+}
+
+// The balancer passes a put on, loses the answer, and gives one of its own: a page, or a status of gRPC's.
+func TestNoAnswerOfABalancersOwnPassesForARefusal(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"package", "proxy"} {
+		for _, code := range []int{400, 401, 403, 404, 500, 502, int(codes.InvalidArgument), int(codes.NotFound), int(codes.PermissionDenied), int(codes.Unimplemented), int(codes.Unauthenticated)} {
+			node := apitest.NewNode(t)
+			var lost atomic.Bool
+			c := behind(t, route, front(t, serveAltered(t, node, func(*etcdapi.Cluster) {}), 100, func(w http.ResponseWriter, r *http.Request, pass http.Handler) {
+				if r.URL.Path != pb.KV_Put_FullMethodName || lost.Swap(true) {
+					pass.ServeHTTP(w, r)
+					return
+				}
+				if pass.ServeHTTP(httptest.NewRecorder(), r); code >= http.StatusBadRequest {
+					http.Error(w, "an error page", code)
+					return
+				}
+				w.Header().Set("Content-Type", "application/grpc")
+				w.Header().Set(http.TrailerPrefix+"Grpc-Status", fmt.Sprint(code))
+				w.(http.Flusher).Flush()
+			}))
+			_, err := c.Put(t.Context(), string(key), "")
+			_, unknown := errors.AsType[*client.UnknownError](err)
+			if inDoubt := unknown || errors.Is(err, rpctypes.ErrTimeout); err != nil && (!inDoubt || code >= http.StatusBadRequest) || node.History.Current().Revision() != 2 {
+				t.Errorf("by the %s, after %d, a put got %v, and the revision is %d", route, code, err, node.History.Current().Revision())
+			}
+		}
+	}
+}
+
+func TestAClientGoesOnAfterABalancerHasTakenItsRequestForViewsToAnEtcd(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"package", "proxy"} {
+		var strayed atomic.Bool
+		c := behind(t, route, front(t, serveAltered(t, apitest.NewNode(t), func(*etcdapi.Cluster) {}), 100, func(w http.ResponseWriter, r *http.Request, pass http.Handler) {
+			if strayed.Swap(true) {
+				pass.ServeHTTP(w, r)
+				return
+			}
+			w.Header().Set("Content-Type", "application/grpc")
+			w.Header().Set(http.TrailerPrefix+"Grpc-Status", fmt.Sprint(int(codes.Unimplemented)))
+			w.(http.Flusher).Flush()
+		}))
+		for began := time.Now(); errorOf(c.Put(t.Context(), "key", "")) != nil; time.Sleep(20 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				t.Fatalf("the %s never serves again", route)
+			}
+		}
+	}
+}
+
+func TestAProxyServesMoreStreamsThanABalancerAllowsOnAConnection(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	const allowed = 16
+	c := behind(t, "proxy", front(t, serveAltered(t, apitest.NewNode(t), func(*etcdapi.Cluster) {}), allowed, func(w http.ResponseWriter, r *http.Request, pass http.Handler) {
+		pass.ServeHTTP(w, r)
+	}))
+	var watches []pb.Watch_WatchClient
+	for range 5 * allowed {
+		w, err := pb.NewWatchClient(c.ActiveConnection()).Watch(ctx)
+		must(t, err)
+		must(t, w.Send(createRequest(&pb.WatchCreateRequest{Key: key})))
+		must(t, errorOf(w.Recv()))
+		watches = append(watches, w)
+	}
+	must(t, errorOf(c.Put(ctx, string(key), "")))
+	for _, w := range watches {
+		if r, err := w.Recv(); len(r.GetEvents()) != 1 {
+			t.Fatal(r, err)
 		}
 	}
 }
