@@ -81,29 +81,35 @@ func backupCommand() *cobra.Command {
 			copier.Follow(ctx, *retention)
 			return nil
 		}
-		if err := copier.Once(ctx); err != nil {
+		err = copier.Once(ctx)
+		if errors.Is(err, backup.ErrNotStored) && *retention > 0 && copier.Expire(ctx, *retention) == nil { // it may have been full
+			err = copier.Once(ctx)
+		}
+		if err != nil {
 			return errors.Join(err, copier.NewGap())
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup reaches revision %d\n", copier.Revision())
 		if err := copier.Expire(ctx, *retention); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. If the destination forbids deleting, give --keep 0.\n", err)
 		}
-		printFindings(cmd, copier.Findings())
+		err = reportFindings(cmd, copier.Findings())
 		if gap := copier.NewGap(); gap != nil && !*allowGaps {
-			return fmt.Errorf("%w. Use --follow, run more often than the source's --retention and --restore-period drop history, or give --allow-gaps", gap)
+			err = errors.Join(err, fmt.Errorf("%w. Use --follow, run more often than the source's --retention and --restore-period drop history, or give --allow-gaps", gap))
 		}
-		return nil
+		return err
 	}
 	return cmd
 }
 
-func printFindings(cmd *cobra.Command, f backup.Findings) {
+// reportFindings fails if damage remains.
+func reportFindings(cmd *cobra.Command, f backup.Findings) error {
 	out := cmd.ErrOrStderr()
 	fmt.Fprintf(out, "All that a restore of that revision needs has been read back, and is sound. This run has read %d bytes of the backup.\n", f.ReadBytes)
 	if f.Unread > 0 {
 		fmt.Fprintf(out, "It has not read %d chunks and snapshots that only earlier moments need: `cairn verify` reads them all.\n", f.Unread)
 	}
-	for _, damage := range f.Damage {
-		fmt.Fprintf(out, "Warning: %v. It could not be copied again, so some earlier moments may be lost: run `cairn verify`.\n", damage)
+	if len(f.Damage) == 0 {
+		return nil
 	}
+	return fmt.Errorf("the backup has damage that could not be mended, so some earlier moments may be lost: run `cairn verify`.\n%w", errors.Join(f.Damage...))
 }

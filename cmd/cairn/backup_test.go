@@ -28,3 +28,19 @@ func TestARestoreDoesNotVouchForABackupThatNotedNoReports(t *testing.T) {
 		t.Errorf("the backup reported revision %d, and the restore has %d, but said: %s", e.last, got, &said)
 	}
 }
+
+func TestBackupAndVerifyFailOverADamagedSpare(t *testing.T) {
+	e := &estate{T: t, dir: t.TempDir()}
+	e.succeed("home", "init")
+	e.succeed("home", "backup", "--to", e.url("backup"))
+	e.without("backup/head.spare", []byte("junk"), func() {
+		_, copied := e.cairn("home", "backup", "--to", e.url("backup"))
+		_, verified := e.cairn("backup", "verify")
+		for _, err := range []error{copied, verified} {
+			if err == nil || !strings.Contains(err.Error(), "head.spare is damaged") {
+				t.Errorf("it ended with %v", err)
+			}
+		}
+	})
+	e.succeed("backup", "verify")
+}

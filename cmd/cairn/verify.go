@@ -8,11 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/identity"
 	"github.com/cairn-kv/cairn/internal/storage/archive/revisions"
 	"github.com/cairn-kv/cairn/internal/storage/archive/verify"
+	"github.com/cairn-kv/cairn/internal/tool/authors"
 	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
@@ -46,12 +48,25 @@ func verifyCommand() *cobra.Command {
 func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
 	stretches, damage, err := copied.Stretches(cmd.Context())
 	err = errors.Join(append(damage, err)...)
+	if spare := copied.CheckSpare(cmd.Context()); errors.Is(spare, bucket.ErrNotFound) {
+		fmt.Fprintln(cmd.OutOrStdout(), "the backup has no head.spare, which the next run of `cairn backup` puts")
+	} else {
+		err = errors.Join(err, spare)
+	}
 	for i, s := range stretches {
 		if i > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "the backup has a gap between revisions %d and %d\n", stretches[i-1].Tip.Revision, s.Floor.Revision)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "the backup holds revisions %d to %d, the last written at %s\n",
 			max(s.Floor.Revision, 1), s.Tip.Revision, s.Written().UTC().Format(time.RFC3339))
+		switch etcd, _ := authors.SourceOf(cmd.Context(), s.Archive, s.Manifest); { // what follows names any damage
+		case etcd.Importing() && i+1 == len(stretches):
+			err = errors.Join(err, backup.ErrImporting)
+		case etcd.Importing():
+			fmt.Fprintln(cmd.OutOrStdout(), "those are from before the switch from etcd, and cannot be restored")
+		case etcd.SwitchedAt > s.Floor.Revision:
+			fmt.Fprintf(cmd.OutOrStdout(), "those before revision %d, the switch from etcd, cannot be restored\n", etcd.SwitchedAt)
+		}
 		if failed := verifyBucket(cmd, s.Archive, verify.Archive); errors.Is(failed, backup.ErrExpired) && i+1 < len(stretches) {
 			fmt.Fprintln(cmd.OutOrStdout(), "those expired before they could be checked")
 		} else {

@@ -7,4 +7,4 @@
 **Fix.** Every size and count, of any flag or setting, refuses a point before exactly three digits if no unit or exponent follows, and says how to write thousands. `1000.0`, which templates write, and `1.125GiB` are read as before.
 The log refuses a start beyond the newest revision.
 
-**Tests.** `TestSizesAreReadWithOrWithoutAUnit` and `TestAWrongLimitIsRefusedBeforeAnyNodeIsAsked` have the new cases, and failed without the fix. It costs nothing.
+**Tests.** `TestSizesAreReadWithOrWithoutAUnit` and `TestAWrongLimitIsRefusedBeforeAnyNodeIsAsked` have the new cases, and failed without the fix. `TestTheLogNamesEachChangesUserAndCauseAndAnUndoTakesBackOneUsers` has the log's. It costs nothing.

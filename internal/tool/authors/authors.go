@@ -51,42 +51,20 @@ func (h *Hole) Error() string {
 	return fmt.Sprintf("the changes after revision %d, through %d, cannot be read: %v", h.After.Revision, h.Last.Revision, h.Damage)
 }
 
-// A Bound is one end of a Span: a revision, a time, or neither. It is part of the span.
-type Bound = archive.RestorePoint
-
-// A Span is a part of the history.
-type Span struct{ Since, Until Bound }
-
-func (s Span) begunBy(revision, wall int64) bool {
-	return revision >= s.Since.Revision && (s.Since.Time.IsZero() || wall >= s.Since.Time.UnixMilli())
-}
-
-func (s Span) endedBy(revision, wall int64) bool {
-	return s.Until.Revision != 0 && revision > s.Until.Revision || !s.Until.Time.IsZero() && wall > s.Until.Time.UnixMilli()
-}
-
-// chunksOf leaves out those whose ends show that they lie outside s.
-func (s Span) chunksOf(all []head.Chunk) []head.Chunk {
-	for len(all) > 0 && !s.begunBy(all[0].Last.Revision, all[0].Wall) {
-		all = all[1:]
-	}
-	for n := len(all); n > 1 && s.endedBy(all[n-2].Last.Revision, all[n-2].Wall); n-- {
-		all = all[:n-1]
-	}
-	return all
-}
-
 // Walk passes yield each change under a prefix that m has within a span, and after an index, oldest first. etcd is SourceOf m.
 // It goes on past damage, and then returns a Hole for each chunk that it could not read, the last first.
 func Walk(ctx context.Context, a *archive.Archive, m head.Manifest, etcd store.Source, after entry.Index, prefix []byte, s Span, yield func(Change) error) error {
 	ctx = archive.WithRestoreRetries(ctx)
 	chunks, err := a.ChunksAfter(ctx, m, after)
+	if err == nil {
+		chunks, err = s.chunksOf(ctx, a, chunks)
+	}
 	if err != nil {
 		return err
 	}
 	var holes []error
-	if err := visit(ctx, a, s.chunksOf(chunks), func(e *entry.Entry) []Change {
-		if e.Index <= after || !s.begunBy(e.Revision, e.Wall) || s.endedBy(e.Revision, e.Wall) {
+	if err := visit(ctx, a, chunks, func(e *entry.Entry) []Change {
+		if e.Index <= after || s.follows(e.Revision, e.Stamp) || s.precedes(e.Revision, e.Stamp) {
 			return nil
 		}
 		return changesOf(e, prefix, etcd)

@@ -90,16 +90,23 @@ func openFor(ctx context.Context, b bucket.Bucket, o archive.Options, h *head.He
 
 func (b *Backup) putMarkers(ctx context.Context, marker head.Backup) error {
 	for _, name := range []string{spareMarkerName, markerName} {
-		if err := b.putNew(ctx, name, head.EncodeForBackup(marker)); errors.Is(err, errTaken) {
-			if err := b.checkMarker(ctx, name); err != nil { // another copier may have put it, with other settings
-				return err
-			}
-		} else if err != nil {
+		if err := b.putMarker(ctx, name, marker); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (b *Backup) putMarker(ctx context.Context, name string, marker head.Backup) error {
+	err := b.putNew(ctx, name, head.EncodeForBackup(marker))
+	if errors.Is(err, errTaken) {
+		return b.checkMarker(ctx, name) // another copier may have put it, with other settings
+	}
+	return err
+}
+
+// CheckSpare fails if the copy of the marker is damaged or, with bucket.ErrNotFound, missing. The first release put none.
+func (b *Backup) CheckSpare(ctx context.Context) error { return b.checkMarker(ctx, spareMarkerName) }
 
 func (b *Backup) get(ctx context.Context, name string) (data []byte, err error) {
 	err = b.data.Retry(ctx, func() error {
@@ -134,6 +141,8 @@ func (b *Backup) checkMarker(ctx context.Context, name string) error {
 }
 
 var (
+	// ErrNotStored says that a put to the backup has failed, as when it is full.
+	ErrNotStored = errors.New("the backup could not store")
 	// errSpoiled says that an object in the backup stands where a sound one should go.
 	errSpoiled = errors.New("is damaged, and a backup overwrites nothing: delete that object, or begin another backup in a new prefix")
 	errTaken   = errors.New("an object of that name has other bytes")
@@ -162,7 +171,7 @@ func (b *Backup) putNew(ctx context.Context, stored string, data []byte) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("put %s in the backup: %w", stored, err)
+		return fmt.Errorf("%w %s: %w", ErrNotStored, stored, err)
 	}
 	if taken {
 		return errTaken

@@ -189,10 +189,9 @@ func (b *Backup) checkDescription(ctx context.Context, s head.Snapshot) error {
 	return fmt.Errorf("%s: %w", finishedName(s), err)
 }
 
-// isUnreadable tells an object that a restore could not use from a request that has failed.
+// isUnreadable tells an object that is damaged or lost from a request that has failed, and from a key that is missing.
 func isUnreadable(err error) bool {
-	_, lacksKey := errors.AsType[crypt.Mismatch](err)
-	return lacksKey || archive.IsDamage(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, archive.ErrGone)
+	return archive.IsDamage(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, archive.ErrGone)
 }
 
 // check reads p, and records the verdict. It fails only if there is none.
@@ -204,6 +203,8 @@ func (c *Copier) check(ctx context.Context, p piece, wait pace) error {
 			return err
 		}
 		v.damage = fmt.Errorf("the backup's %s%s cannot be restored from: %w", dataPrefix, p.name, err)
+	} else if errors.As(err, new(crypt.Mismatch)) {
+		return fmt.Errorf("check the backup's %s%s: %w. Give the old key too, or begin another backup in a new prefix", dataPrefix, p.name, err)
 	} else if err != nil {
 		return fmt.Errorf("check the backup's %s%s: %w", dataPrefix, p.name, err)
 	}
@@ -306,22 +307,4 @@ func (c *Copier) patrol(ctx context.Context, pieces func(*catalog) []piece) func
 		}
 		return failed
 	}
-}
-
-// Findings say how much of the backup a Copier has read, and what it could not mend.
-type Findings struct {
-	ReadBytes int64
-	Unread    int // chunks and snapshots that only earlier moments need
-	Damage    []error
-}
-
-// Findings returns c's so far.
-func (c *Copier) Findings() Findings {
-	f := Findings{ReadBytes: c.checkedBytes.Load(), Unread: len(c.unread((*catalog).older))}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for name := range c.unsound {
-		f.Damage = append(f.Damage, c.verdicts[name].damage)
-	}
-	return f
 }

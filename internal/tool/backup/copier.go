@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -34,6 +35,7 @@ type Copier struct {
 	now    func() time.Time
 
 	copiedBytes, checkedBytes, failures atomic.Int64
+	refused                             atomic.Bool // a put has failed
 
 	// Only the caller of copyChunks uses these.
 	highest entry.Position // the furthest entry that any object in the backup may have
@@ -42,6 +44,8 @@ type Copier struct {
 	// identity is the source's, as last noted, and identities counts those notes.
 	identity, identities uint64
 	vouched              int64 // the last time, by a leader's clock, for which a head has spoken
+	// provenance has been followed through the backup until the switch from etcd, if there is to be one. It is nil at first.
+	provenance *store.Provenance
 
 	mu       sync.Mutex
 	catalog  catalog
@@ -55,6 +59,7 @@ type Copier struct {
 	// revision is the last that has been claimed. The backup has every write that was confirmed by the time current.
 	revision int64
 	current  time.Time
+	spare    error // the damage to the marker's copy
 	gap      error // one that this process has had to leave, until it is reported
 }
 
@@ -74,7 +79,7 @@ func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucke
 		c.now = time.Now
 	}
 	if c.backup, err = openFor(ctx, target, o, &v.Head); err == nil {
-		err = c.resume(ctx)
+		err = c.resume(ctx, &v.Head)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("destination: %w", err)
@@ -82,9 +87,12 @@ func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucke
 	return c, nil
 }
 
-// resume learns what earlier processes have copied.
-func (c *Copier) resume(ctx context.Context) (err error) {
+// resume learns what earlier processes have copied. h is the source's.
+func (c *Copier) resume(ctx context.Context, h *head.Head) (err error) {
 	found, err := c.backup.surveyToCopy(ctx)
+	if err == nil {
+		err = c.checkSpare(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -112,7 +120,7 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 		}
 		if end.Index > 0 {
 			c.mu.Lock()
-			c.revision, c.current = end.Revision, time.UnixMilli(min(wall, c.now().UnixMilli()))
+			c.revision, c.current = end.Revision, ownTime(wall, h, c.now())
 			c.mu.Unlock()
 		}
 	}
@@ -152,7 +160,11 @@ func (c *Copier) beginAgain(ctx context.Context) error {
 	if err := c.backup.putMarkers(ctx, c.backup.Backup); err != nil {
 		return err
 	}
-	return c.resume(ctx)
+	v, err := c.source.ExistingHead(ctx)
+	if err != nil {
+		return err
+	}
+	return c.resume(ctx, &v.Head)
 }
 
 // Revision returns the last that the backup can restore. It is 0 until c has read back all which that needs, and while any of it is damaged.
@@ -221,6 +233,8 @@ func (c *Copier) store(ctx context.Context, name string, data []byte) error {
 	err := c.backup.put(ctx, dataPrefix+name, data)
 	if err == nil {
 		c.copiedBytes.Add(int64(len(data)))
+	} else if errors.Is(err, ErrNotStored) {
+		c.refused.Store(true)
 	}
 	return err
 }

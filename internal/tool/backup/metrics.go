@@ -36,12 +36,8 @@ func (c *Copier) Metrics() *prometheus.Registry {
 		}, c.checkAgeSeconds),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cairn_backup_damaged_objects",
-			Help: "Chunks and snapshots that this process has found damaged, and has not been able to copy again.",
-		}, func() float64 {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return float64(len(c.unsound))
-		}),
+			Help: "Objects of the backup that this process has found damaged or lost, and has not been able to copy again. A run of lost chunks counts as one.",
+		}, func() float64 { return float64(len(c.remainingDamage())) }),
 	)
 	return registry
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/archive/reach"
+	"github.com/cairn-kv/cairn/internal/tool/authors"
 )
 
 // This file decides what a Copier may say of how far the backup reaches.
@@ -37,6 +39,9 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 	} else if unsound != nil {
 		return false, unsound
 	}
+	if err := c.checkSwitched(ctx); err != nil {
+		return false, err
+	}
 	news := !claimed || last.through < next.through
 	if news {
 		if err := c.backup.put(ctx, next.name(), nil); err != nil {
@@ -53,6 +58,44 @@ func (c *Copier) claimTip(ctx context.Context, h *head.Head) (bool, error) {
 	}
 	_ = c.judgeFooting() // damage may have been found since
 	return true, nil
+}
+
+// ErrImporting says why a backup reports nothing during a live import.
+var ErrImporting = errors.New("the cluster was still following etcd, so no revision can be restored until the backup has the switch")
+
+// checkSwitched fails if the footing, which is sound, ends before the switch from etcd. A restore would refuse it.
+func (c *Copier) checkSwitched(ctx context.Context) error {
+	if c.provenance != nil && !c.provenance.Source.Importing() {
+		return nil
+	}
+	c.mu.Lock()
+	newest := c.catalog.bases[len(c.catalog.bases)-1]
+	c.mu.Unlock()
+	reader := c.backup.checker(view{backup: c.backup.bucket}, c.backup.opts.Parallelism)
+	if newest == origin { // an import starts from a snapshot
+		c.provenance = new(store.Provenance)
+	} else if c.provenance == nil || c.provenance.At < newest.At.Index {
+		state, err := reader.LoadMeta(ctx, newest)
+		if err != nil {
+			return err
+		}
+		c.provenance = new(state.Provenance())
+	}
+	if !c.provenance.Source.Importing() {
+		return nil
+	}
+	c.mu.Lock()
+	listed := c.catalog.chain(c.provenance.At)
+	c.revision, c.current = 0, time.Time{} // which an earlier release may have claimed
+	c.mu.Unlock()
+	chunks, err := reader.DescribeChunks(ctx, listed)
+	if err == nil {
+		err = authors.Advance(ctx, reader, c.provenance, chunks)
+	}
+	if err == nil && c.provenance.Source.Importing() {
+		return ErrImporting
+	}
+	return err
 }
 
 // NewGap returns an error if c has had to pass over revisions since the last call. No later run can copy those.
@@ -87,14 +130,17 @@ func (c *Copier) claimInherited(ctx context.Context) error {
 
 // noteTime records for how late a time h speaks. It was read no earlier than asked, and the backup has its tip.
 func (c *Copier) noteTime(ctx context.Context, h *head.Head, asked time.Time) error {
+	// Only the holder's own stamps are of the clock that Written is of.
 	vouched := h.Flushed
-	if n := len(h.Chunks); n > 0 {
+	if n := len(h.Chunks); n > 0 && h.Chunks[n-1].Last.Epoch == h.Epoch {
 		vouched = max(vouched, h.Chunks[n-1].Wall)
 	}
-	// A clock that is ahead must not make a head that stands still look new.
-	if vouched = max(vouched, h.Index.Wall); vouched != c.vouched {
+	if h.Index.Last.Epoch == h.Epoch {
+		vouched = max(vouched, h.Index.Wall)
+	}
+	if vouched != c.vouched { // a clock that is ahead must not make a head that stands still look new
 		c.vouched = vouched
-		c.setCurrent(time.UnixMilli(min(vouched, asked.UnixMilli())))
+		c.setCurrent(ownTime(vouched, h, asked))
 	}
 	if len(h.Voters) > 0 || c.lagSeconds() <= h.Lease.Seconds() {
 		return nil
@@ -108,6 +154,11 @@ func (c *Copier) noteTime(ctx context.Context, h *head.Head, asked time.Time) er
 		c.setCurrent(asked)
 	}
 	return err
+}
+
+// ownTime returns when a stamp was made, at the latest. However far the leader's clock is ahead, it was as long before h was written as that clock says.
+func ownTime(wall int64, h *head.Head, asked time.Time) time.Time {
+	return time.UnixMilli(min(wall, asked.UnixMilli()-max(h.Written-wall, 0)))
 }
 
 func (c *Copier) setCurrent(then time.Time) {
@@ -142,6 +193,9 @@ func (b *Backup) surveyToCopy(ctx context.Context) (catalog, error) {
 		}
 		return partial
 	})
+	if err == nil {
+		c.expired, err = b.expired(ctx) // another copier may have deleted those on purpose
+	}
 	return c, err
 }
 
@@ -151,6 +205,9 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 	known := catalog{bases: slices.Clone(c.catalog.bases), chunks: slices.Clone(c.catalog.chunks)}
 	c.mu.Unlock()
 	found, err := c.backup.surveyToCopy(ctx)
+	if err == nil {
+		err = c.checkSpare(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -183,7 +240,7 @@ func (c *Copier) forgetLost(ctx context.Context) error {
 		return gone
 	})
 	c.forgetSnapshots(dropped)
-	c.catalog.spoiled = found.spoiled
+	c.catalog.spoiled, c.catalog.expired = found.spoiled, max(c.catalog.expired, found.expired)
 	if len(lost) == 0 {
 		return nil
 	}

@@ -91,7 +91,7 @@ func canBeGotAround(err error) bool {
 }
 
 // Follow keeps the backup up to date until ctx ends. It logs and counts each failure, and tries again.
-// Nothing expires but when a new snapshot has come, so a backup whose source is gone stays as it is.
+// Nothing expires but when a new snapshot has come or a put has failed, so a backup whose source is gone stays as it is.
 func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
 	for ctx.Err() == nil {
 		c.followWhileMarked(ctx, retention)
@@ -135,16 +135,18 @@ func (c *Copier) followWhileMarked(ctx context.Context, retention time.Duration)
 		})
 	})
 	jobs.Go(func() {
-		surveyed := time.Now()
+		surveyed, due := time.Now(), true
 		c.repeat(ctx, "copying and expiring snapshots", pollInterval, func() error {
 			if time.Since(surveyed) >= surveyInterval {
-				surveyed = time.Now()
+				surveyed, due = time.Now(), true
 				return c.forgetLost(ctx)
 			}
-			if copied, err := c.copySnapshot(ctx); !copied {
+			copied, err := c.copySnapshot(ctx)
+			if !copied && !(due && c.refused.Swap(false)) { // a backup that is full gets no new snapshot
 				return err
 			}
-			return c.Expire(ctx, retention)
+			due = copied
+			return errors.Join(err, c.Expire(ctx, retention))
 		})
 	})
 	jobs.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -53,7 +54,11 @@ func (b *Backup) Stretches(ctx context.Context) (_ []Stretch, damage []error, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	return all, append(damage, b.unmet(&c, all)...), nil
+	var manifests []head.Manifest
+	for _, s := range all {
+		manifests = append(manifests, s.Manifest)
+	}
+	return all, append(damage, b.unmet(&c.catalog, manifests)...), nil
 }
 
 // At returns the history around a moment or, if that is zero, at the end.
@@ -79,13 +84,18 @@ func (b *Backup) At(ctx context.Context, at archive.RestorePoint) (Stretch, erro
 	if other, found := layers.OtherLine(c.bases[:next]); found { // those nearer may share a damaged layer
 		first = min(first, slices.Index(c.bases, other))
 	}
-	c.bases = c.bases[first:]
+	near := c.bases
+	c.bases = near[first:]
 	all, damage, err := b.stretches(ctx, &c)
+	if errors.As(err, new(crypt.Mismatch)) && next > 0 { // the earlier ones only stand in, and may be under a key that has been given up
+		c.bases = near[next-1:]
+		all, damage, err = b.stretches(ctx, &c)
+	}
 	if err != nil {
 		return Stretch{}, err
 	}
 	if len(all) == 0 {
-		return Stretch{}, errors.Join(append(damage, b.unmet(&c, nil)...)...)
+		return Stretch{}, errors.Join(append(damage, b.unmet(&c.catalog, nil)...)...)
 	}
 	for len(all) > 1 && !precedes(all[len(all)-1].Snapshots[0]) {
 		all = all[:len(all)-1]
@@ -156,7 +166,7 @@ func (b *Backup) surveyToRead(ctx context.Context) (r reading, err error) {
 }
 
 // unmet returns an error for each break in the history that some claim spans.
-func (b *Backup) unmet(c *reading, all []Stretch) (losses []error) {
+func (b *Backup) unmet(c *catalog, all []head.Manifest) (losses []error) {
 	blamed := map[entry.Position]bool{}
 	for _, k := range c.claims {
 		var end entry.Position // of the last stretch that starts in time for k
@@ -175,8 +185,10 @@ func (b *Backup) unmet(c *reading, all []Stretch) (losses []error) {
 // lossAfter names what is missing where the history breaks off or, if end is zero, where it should start.
 func (b *Backup) lossAfter(end entry.Position) error {
 	where := "at its start"
-	if end != (entry.Position{}) {
+	if end.Revision != 0 {
 		where = fmt.Sprint("after revision ", end.Revision)
+	} else if end.Index != 0 { // a listing shows no revisions
+		where = "from there on"
 	}
 	return &archive.DamageError{
 		Object: dataPrefix + objname.ChunksFrom(b.Cluster, end.Index+1),
