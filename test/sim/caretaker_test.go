@@ -48,11 +48,11 @@ func init() {
 		mistake{name: "a winner waits for its voters for ever", story: "TestAWinnerThatHasLostItsVotersSavesItsLog", edits: []edit{
 			{"replication/protocol/stepdown.go", "if l.dismissalFailed() {", "if false {"}}},
 		mistake{name: "a dead leader is dismissed only once the bucket is back", story: "TestATakeoverEndsThoughAVoterRestarts", edits: []edit{
-			{dismissal, "m.askForDismissals(true)", ""}}},
+			{dismissal, "if noCaretaker && ", "if noCaretaker && false && "}}},
 		mistake{name: "a caretaker that is heard is dismissed early", story: "TestACaretakerAnswersReadsForMinutes", edits: []edit{
 			{dismissal, "return m.ward.epoch > m.dismissed && ", "return false && "}}},
 		mistake{name: "a voter obeys a winner that it has sealed out", story: "TestAWinnerThatWasSealedOutDismissesNobody", edits: []edit{
-			{dismissal, "if outdated || ", "if outdated && false || "}}},
+			{dismissal, "if outdated && ", "if outdated && false && "}}},
 	)
 }
 

@@ -37,6 +37,7 @@ type peer struct {
 	returns int         // how often the two have taken turns
 	heard   MonoTime
 	refused bool // nobody listens at its address
+	dialled bool // it has opened a stream, and has yet to send its record on that
 	record  head.Node
 
 	aliveUntil MonoTime // 0 until it has given a sign of life
@@ -92,14 +93,32 @@ func (m *Machine) PeerUp(name string) {
 	if m.recorded != 0 {
 		m.env.Send(name, &Recorded{m.stored})
 	}
-	if s := m.source; s != nil && s.leader.Name == name {
+	if m.follows(name) {
 		m.links++
-		s.ackDue = true
+		m.source.ackDue = true
 	}
 	if m.vacancy != nil {
 		m.vacancy.gossipAt = 0
 	}
 }
+
+// PeerDialled is the input for a stream from a node having been opened.
+func (m *Machine) PeerDialled(name string) {
+	if p := m.find(name); p != nil {
+		p.dialled = true
+	}
+}
+
+// noteRecorded takes the first message of a leader's new stream as a new link. Replies come on that
+// stream, and were dropped while there was none, which the leader may have thought until it sent this.
+func (m *Machine) noteRecorded(p *peer) {
+	if p.dialled && m.follows(p.name) {
+		m.links++
+	}
+	p.dialled = false
+}
+
+func (m *Machine) follows(name string) bool { return m.source != nil && m.source.leader.Name == name }
 
 // PeerDown is the input for a broken stream, or a refusal to open one.
 func (m *Machine) PeerDown(name string, refused bool) {
@@ -112,7 +131,7 @@ func (m *Machine) PeerDown(name string, refused bool) {
 	if m.ward.caretaker == name {
 		m.ward.until = 0
 	}
-	if s := m.source; s != nil && s.leader.Name == name {
+	if m.follows(name) {
 		m.links++
 		m.lostAt = min(m.lostAt, m.now)
 	}

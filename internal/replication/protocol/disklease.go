@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -58,6 +59,13 @@ func (m *Machine) probeToAnswer(s *follower) (probe uint64, covered bool) {
 
 // PredecessorsGone is the input for proof that no earlier process has a lease on this disk.
 func (m *Machine) PredecessorsGone() { m.disk.sharedUntil = 0 }
+
+// outlived reports whether that process has exited for certain: it was the last on this disk, and had the very lock that this one has.
+// An earlier one may run on, since the last may have had a copy of its disk.
+func (m *Machine) outlived(process entry.Incarnation) bool {
+	earlier := slices.DeleteFunc(slices.Clone(m.remembered), func(i entry.Incarnation) bool { return i == m.Self.Incarnation })
+	return m.disk.sharedUntil == 0 && len(earlier) > 0 && earlier[len(earlier)-1] == process
+}
 
 // HoldsDisk reports whether this process has its disk lease.
 func (m *Machine) HoldsDisk() bool { return m.now < m.disk.heldUntil }

@@ -9,6 +9,8 @@ import (
 
 // A winner dismisses the caretakers of all earlier epochs before it opens its own. It asks the same voters as for the
 // seals, and goes by the same rules. It does so last, when it needs nothing more of the bucket.
+//
+// Unlike a seal, a dismissal asks nothing of a voter's log. So a process may answer for a voter that it has outlived, trusted or not.
 
 // A dismissal is a winner's second round among the voters.
 type dismissal struct {
@@ -38,13 +40,26 @@ func (l *leader) dismissCaretakers() bool {
 		d.since, d.askAt = l.now, l.now
 	}
 	l.askForDismissals(false)
-	// This process goes last, and only if that is enough.
-	if l.closes(&d.over, d.with(l.Self, d.own)) == stillOpen {
+	return l.clear()
+}
+
+// clear dismisses this process too, if that is enough, and reports whether it was.
+func (m *Machine) clear() bool {
+	d := &m.dismissal
+	if m.closes(&d.over, d.with(m.Self, d.own)) == stillOpen {
 		return false
 	}
-	l.dismiss(l.epoch - 1)
-	l.cleared = l.epoch
+	m.dismiss(d.winner - 1)
+	m.cleared = d.winner
 	return true
+}
+
+// finishDismissal goes on for a winner that has stepped down for lack of answers. Once it has them, its word closes its epoch.
+func (m *Machine) finishDismissal() {
+	d := &m.dismissal
+	if m.leader == nil && m.epoch == d.winner && d.since != 0 && m.cleared != d.winner && !m.hadCaretaker() && !m.clear() {
+		m.askForDismissals(true)
+	}
 }
 
 func (m *Machine) askForDismissals(early bool) {
@@ -75,18 +90,20 @@ func (m *Machine) hadCaretaker() bool {
 }
 
 func (m *Machine) receiveDismissal(from head.Member, d *Dismissal) {
+	outlived := m.outlived(d.Voter)
 	if !d.Early {
 		m.observeEpoch(d.Winner)
-	} else if m.sealed < d.Winner-1 || m.hadCaretaker() {
+	} else if m.sealed < d.Winner-1 && !outlived || m.hadCaretaker() {
 		return
 	}
 	// A winner that cannot have a quorum would end the reads for nothing.
 	outdated := max(m.sealed, m.epoch-1) >= d.Winner && m.dismissed < d.Winner-1
-	if outdated || m.guest || m.awaitsPredecessor() {
+	if outdated && !outlived || m.guest || m.awaitsPredecessor() {
 		return
 	}
 	m.dismiss(d.Winner - 1)
 	r := m.sealReply(&Seal{Epoch: d.Over, Through: d.Winner - 1, Attempt: d.Attempt, Voter: d.Voter})
+	r.Trusted = r.Trusted || outlived
 	m.env.Send(from.Name, &r)
 }
 

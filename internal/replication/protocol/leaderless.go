@@ -33,8 +33,14 @@ func (m *Machine) lostLeader() bool {
 // holder returns the process that holds the current epoch, if the head spans that.
 func (m *Machine) holder() head.Member { return m.head.HolderOf(m.epoch) }
 
-// holderGone reports whether the current epoch's holder is plainly not leading.
+// holderGone reports whether the current epoch's holder is plainly not leading, or its address refuses connections.
 func (m *Machine) holderGone() bool {
+	p := m.find(m.holder().Name)
+	return m.holderStopped() || m.head.Spans(m.epoch) && p != nil && p.refused
+}
+
+// holderStopped is holderGone without the refusals, which may come from something in between.
+func (m *Machine) holderStopped() bool {
 	if !m.head.Spans(m.epoch) {
 		return false
 	}
@@ -47,7 +53,7 @@ func (m *Machine) holderGone() bool {
 		return false
 	}
 	restarted := p.heard > m.epochSince && p.process != holder
-	return p.refused || p.resigned == m.epoch || restarted
+	return p.resigned == m.epoch || restarted
 }
 
 func (m *Machine) seekLeader() {

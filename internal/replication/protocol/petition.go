@@ -58,7 +58,7 @@ func (m *Machine) leavesHeadToSuccessor() bool {
 
 // readPetitions reads the nodes' records while most nodes are silent.
 func (l *leader) readPetitions() {
-	if heard, _ := l.countNodes(); 2*heard > len(l.peers) || l.now < l.since+l.ProgressTimeout {
+	if heard, _ := l.countNodes(anyNode); 2*heard > len(l.peers) || l.now < l.since+l.ProgressTimeout {
 		l.silentSince = 0
 		return
 	}
@@ -72,8 +72,8 @@ func (l *leader) readPetitions() {
 // petitioner returns a node that could lead more nodes than this leader hears, if more than those ask it to go.
 // Nodes that cannot reach each other either would only pass the lead round.
 func (l *leader) petitioner() (best *peer) {
-	heard, against := l.countNodes()
-	if l.silentSince == 0 || against <= heard {
+	heard, against := l.countNodes(anyNode)
+	if l.silentSince == 0 || against <= heard || l.holdsMostFullNodes() {
 		return nil
 	}
 	for _, p := range l.peers {
@@ -90,15 +90,27 @@ func (l *leader) petitioner() (best *peer) {
 	return best
 }
 
+// holdsMostFullNodes reports whether this leader hears a quorum of full nodes, and no more of them petition. Light nodes cannot
+// vote, so it would else give way to a side whose writes wait for the bucket, and stop for a lease if that side's leader died.
+func (l *leader) holdsMostFullNodes() bool {
+	heard, against := l.countNodes(func(p *peer) bool { return !p.record.Light })
+	return heard >= l.head.Quorum && heard >= against
+}
+
 // canTakeOver reports whether a petitioner needs nothing more of this leader than to release the head, or leave it alone.
 func (l *leader) canTakeOver(p *peer) bool {
 	return !l.changeInDoubt() && (l.regime() == bucketMode || p.record.Closed == l.head.Voters.Sum())
 }
 
-// countNodes returns how many nodes this leader hears, itself included, and how many others petition.
-func (l *leader) countNodes() (heard, against int) {
+func anyNode(*peer) bool { return true }
+
+// countNodes returns how many of the nodes that count this leader hears, itself included, and how many others petition.
+func (l *leader) countNodes(counts func(*peer) bool) (heard, against int) {
 	heard = 1
 	for _, p := range l.peers {
+		if !counts(p) {
+			continue
+		}
 		if l.live(p) {
 			heard++
 		} else if l.petitions(p) {

@@ -143,7 +143,7 @@ func (l *leader) lineObstacle() string {
 		return "the loss of one zone would leave no quorum"
 	case !l.leased() && l.outageLeaseLeft() == 0:
 		return "the outage lease has ended"
-	case l.change != nil || l.agreement.keep.OutageLease != h.Keep.OutageLease:
+	case l.change != nil || l.agreement.keep.OutageLease != h.Keep.OutageLease && !l.putsFail():
 		return "the voters or the settings are changing"
 	case l.epoch+2*head.ReplicasMax > h.Award.Last, l.succession.excludes && !l.putsFail():
 		return "the next leader must win its epoch in the bucket"

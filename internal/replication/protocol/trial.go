@@ -7,6 +7,9 @@ import "math"
 // nobody could write until it was back. So a candidate first tries the bucket, by
 // putting its own record. A read would not do: a bucket may refuse only puts.
 //
+// A holder whose address refuses connections is nearly always dead, and every client waits for its successor. So the
+// trial is left out then, if the holder's own puts of the head have been landing as often as before.
+//
 // This only delays a takeover, and so does not bear on safety.
 
 // leaderLate reports whether the leader is lost, or this node votes and a third of
@@ -38,8 +41,13 @@ func (m *Machine) maySeal() bool {
 	if m.regime() == bucketMode {
 		return true
 	}
-	nobodyServes := (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe()
-	return nobodyServes || m.passedTrial() || m.trierPassed()
+	needsNoTrial := m.sealed >= m.epoch || m.holderStopped() || m.holderGone() && m.now < m.nextHeadBy
+	return needsNoTrial && !m.heirsMayServe() || m.passedTrial() || m.trierPassed()
+}
+
+// expectNextHead is called as a head is adopted, before headSince moves.
+func (m *Machine) expectNextHead() {
+	m.nextHeadBy = m.now + min(max(m.now-m.headSince, m.FlushInterval), m.Lease/2) + m.ProgressTimeout
 }
 
 func (m *Machine) passedTrial() bool {

@@ -34,6 +34,7 @@ type rules struct {
 	restartedVouches                     bool
 	savedLogVouches, waitsOnlyForHolder  bool
 	neverEnds, ignoresGaps, bidShortens  bool
+	finishesUnasked                      bool
 }
 
 // A set has a bit for each node.
@@ -82,6 +83,7 @@ type node struct {
 	told              head
 	cleared           int8 // the last epoch in which it dismissed its predecessors
 	care              caretaker
+	unfinished        head // that it bid over, if it has stepped down with only the dismissals to do
 }
 
 type state struct {
@@ -108,7 +110,7 @@ func (s *state) where(that func(*node) bool) (found set) {
 	return found
 }
 
-// closes reports whether those answers close h's epoch. A new process counts for its voter, as with --trust-disks.
+// closes reports whether those answers close h's epoch. A new process counts for its voter, as with --trust-disks, and as in any dismissal if it has outlived that.
 func (r rules) closes(s *state, h head, spare int, answered func(*node) bool) bool {
 	holder := &s.node[h.holder]
 	led := holder.cleared == h.epoch || r.anyHoldersWord
@@ -139,6 +141,9 @@ func (r rules) stepDown(s *state, n *node) {
 		if !r.forgetsVotersInDoubt {
 			n.care.inDoubt = n.put.voters
 		}
+	}
+	if n.stage == announced && r.restarts {
+		n.unfinished = n.over
 	}
 	if n.stage >= won {
 		s.interrupt(n.head.epoch)
@@ -252,7 +257,7 @@ func (r rules) takeover(s *state, i int, act action) {
 	sealed := r.sealsAfterTheBid || r.closes(s, h, 0, func(n *node) bool { return n.sealed >= h.epoch })
 	bid := func(lease int8) func(*state, *node) {
 		return func(_ *state, n *node) {
-			n.stage, n.over, n.head = bidding, h, h
+			n.stage, n.over, n.head, n.unfinished = bidding, h, h, head{}
 			n.head.epoch, n.head.holder, n.head.lease, n.head.flushed = h.epoch+1, int8(i), lease, false
 			n.head.byNewProcess = n.restarted
 		}
@@ -278,6 +283,12 @@ func (r rules) takeover(s *state, i int, act action) {
 		if !t.hasQuorum(i) {
 			t.interrupt(n.head.epoch)
 		}
+	})
+	late := n.unfinished
+	finishes := late.epoch != 0 && (r.finishesUnasked || r.closes(s, late, 0, func(o *node) bool { return o == n || o.dismissed >= late.epoch }))
+	act("finishes its dismissal, though it has stepped down", n.stage == idle && finishes, func(t *state, n *node) {
+		r.dismiss(t, n, late.epoch)
+		n.cleared, n.unfinished = late.epoch+1, head{}
 	})
 	act("serves", n.stage == opened, func(_ *state, n *node) { n.stage = serving }) // by a quorum, or by the bucket
 	act("saves its log", r.timed && n.stage == idle, func(t *state, n *node) {
@@ -397,6 +408,7 @@ func TestEachMistakeIsCaught(t *testing.T) {
 		"a holder's seal does for its dismissal":           {epochs: 2, wordOfACaretaker: true},
 		"a winner dismisses before it is announced":        {epochs: 2, dismissesUnannounced: true},
 		"a voter obeys a winner that it has sealed out":    {epochs: 3, obeysAnyWinner: true},
+		"a winner that has stepped down needs no answers":  {epochs: 3, restarts: true, finishesUnasked: true},
 		"a caretaker forgets the voters that are in doubt": {epochs: 2, changes: true, forgetsVotersInDoubt: true},
 		"a caretaker lacks what its last head names":       {epochs: 2, changes: true, ignoresExposed: true},
 		"a new process vouches for its voter":              {epochs: 2, restarts: true, restartedVouches: true},
