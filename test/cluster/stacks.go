@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -13,11 +14,13 @@ const dumpPatience = 5 * time.Second
 func (c *Cluster) DumpStacks() {
 	ctx, cancel := context.WithTimeout(context.Background(), dumpPatience)
 	defer cancel()
+	var dumps sync.WaitGroup // all at once, or the others' stacks would be those of a failover
 	for _, n := range c.Nodes() {
 		if n.Running() && !n.Paused() {
 			n.MayExit()
 			n.process().signal(syscall.SIGQUIT)
-			_ = n.AwaitExit(ctx) // its status is 2
+			dumps.Go(func() { _ = n.AwaitExit(ctx) }) // its status is 2
 		}
 	}
+	dumps.Wait()
 }
