@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,11 +23,11 @@ func (s *store) Expiry(ctx context.Context) (expiry remote.Expiry, _ error) {
 	} else if err != nil {
 		return expiry, err
 	}
-	for _, rule := range out.Rules {
+	for i, rule := range out.Rules {
 		some, all := selects(rule, s.Prefix)
 		expiration := cmp.Or(rule.Expiration, new(types.LifecycleExpiration))
 		if some && (aws.ToInt32(expiration.Days) > 0 || expiration.Date != nil || slices.ContainsFunc(rule.Transitions, archives)) {
-			expiry.Current = append(expiry.Current, aws.ToString(rule.ID))
+			expiry.Current = append(expiry.Current, cmp.Or(aws.ToString(rule.ID), fmt.Sprint("number ", i+1)))
 		}
 		expiry.OldVersions = expiry.OldVersions || all && rule.NoncurrentVersionExpiration != nil
 		expiry.DeleteMarkers = expiry.DeleteMarkers || all && aws.ToBool(expiration.ExpiredObjectDeleteMarker)
