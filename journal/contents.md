@@ -457,6 +457,17 @@ Each is true of the commits that it names.
 - [1233](1233-a-busy-leader-is-not-starved.md) A busy leader is not starved
 - [1240](1240-naming-the-long-conditions.md) Naming the long conditions, and why the product did not shrink
 
+## Since v0.5.0
+
+- [815](815-entries-that-only-the-head-had.md) Entries that only the head had
+- [1290](1290-a-failure-keeps-its-evidence.md) A failure keeps its evidence
+- [1300](1300-a-hole-in-the-backlog.md) A hole in the backlog
+- [1320](1320-what-readiness-says-of-a-disk.md) What readiness says of a node's disk
+- [1340](1340-setting-aside-what-is-not-proved.md) Setting aside what is not proved
+- [1360](1360-what-a-backup-may-delete.md) What a backup may delete
+- [1361](1361-an-undo-that-does-not-guess.md) An undo that does not guess
+- [1380](1380-one-guard-for-a-place.md) 1380. One guard for a place in a queue
+
 ## Bugs
 
 They have [their own index](bugs/README.md).

@@ -535,3 +535,66 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [seeds-4, seeds-5](bug-seeds-4-two-stalls-in-60000-seeds.md) Two stalls in 60,200 fresh seeds (open)
 - [queue-1](bug-queue-1-a-backlog-of-one-write.md) No write is confirmed for 5 s while the backlog holds only one (open)
 - [seeds-7](bug-seeds-7-a-pending-renewal-promised-too-much.md) A pending renewal promised time that the clock then skipped
+
+## Since v0.5.0
+
+- [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
+- [busy-B2](bug-busy-B2-a-failed-write-went-unnoticed.md) A failed write of a checkpoint went unnoticed
+- [clients-E1](bug-clients-E1-gzip-removed-the-guard-against-etcd.md) With gzip, an etcd behind the balancer confirmed the writes of package `client`
+- [clients-E5](bug-clients-E5-a-late-campaign-through-a-proxy.md) Through a proxy, a `Campaign` that was given up undid a `Proclaim` or a `Resign`
+- [copies-M1](bug-copies-M1-a-light-node-dropped-the-last-values.md) A full node's disk that was started with --light lost the last copy of a value
+- [copies-M2](bug-copies-M2-a-light-node-dropped-the-last-checkpoint.md) A full node's disk that was started with --light lost the only checkpoint
+- [doors-1](bug-doors-1-a-balancers-answer-passed-for-a-refusal.md) Behind nginx, an applied put was reported as refused
+- [doors-2](bug-doors-2-one-answer-from-an-etcd-ended-a-client.md) One answer from an etcd behind the balancer ended a client for good
+- [doors-3](bug-doors-3-proclaim-ignored-the-lease.md) `Proclaim` ignored the lease that it named
+- [doors-5](bug-doors-5-a-proxy-behind-nginx-stopped-at-128-streams.md) A proxy behind nginx stopped at 128 watchers
+- [drills-2](bug-drills-2-a-wrong-clock-hides-the-backups-lag.md) A wrong clock hid the backup's lag
+- [drills-3](bug-drills-3-a-halted-light-node-named-no-better-one.md) A halted light node could not save the keys, and named no better node
+- [drills-4](bug-drills-4-a-full-backup-never-expires.md) A full backup never freed what had expired
+- [drills-6](bug-drills-6-a-wrong-clock-hides-a-change-from-log.md) A wrong clock hid a change from `log --since`
+- [guards-T1](bug-guards-T1-another-client-uses-up-a-reserved-prefix.md) Another client used up a reserved prefix's room
+- [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
+- [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
+- [guards-T4](bug-guards-T4-a-bad-request-of-top-was-quoted-whole.md) Bad requests to `Top` took a node past its memory
+- [guards-T7](bug-guards-T7-keys-on-the-http-port.md) The HTTP port showed keys to users whom a Unix socket kept out
+- [K120](bug-known-K120-a-copy-without-a-ticket.md) A write of a v0.4.0 client was applied after its compare had failed
+- [K121](bug-known-K121-a-repeated-grant-after-a-snapshot.md) A repeated grant is told that it has a lease which another request made (open)
+- [known-K123](bug-known-K123-two-false-lines-of-the-status.md) The status showed compacted history as there, and a held lease as lapsed
+- [K51](bug-known-K51-package-client-passed-on-a-late-ttl.md) Package `client` passed on a TTL that was no longer true
+- [leads-L1](bug-leads-L1-a-wrong-clock-expires-a-young-backup.md) A wrong clock expired a young backup
+- [leads-L2](bug-leads-L2-undo-by-puts-back-a-bad-value-from-before-the-history.md) `undo --by` put back a bad value from before the history
+- [leads-L3](bug-leads-L3-undo-by-puts-back-a-bad-value-after-ignore-value.md) `undo --by` put back a bad value that another user had carried along
+- [leads-L4](bug-leads-L4-undo-by-fails-at-an-older-lost-chunk.md) One lost chunk stopped `undo --by` and `cairn log`
+- [leads-L5](bug-leads-L5-a-backup-during-a-live-import-cannot-be-restored.md) A backup during a live import reported what no restore takes
+- [operator-G1](bug-operator-G1-expiry-deletes-the-way-around-damage.md) The backup deleted the only way around a damaged snapshot
+- [operator-G2](bug-operator-G2-a-lost-chunk-goes-unreported.md) A backup that had lost a chunk said nothing
+- [operator-G3](bug-operator-G3-an-import-puts-every-write-down-to-root.md) A live import put every write down to root
+- [operator-G4](bug-operator-G4-undo-by-fails-after-a-live-import.md) `undo --by` failed after a live import
+- [operator-G5](bug-operator-G5-a-sound-backup-needs-a-key-that-it-lacks.md) A sound backup needed a key that its run lacked
+- [operator-G6](bug-operator-G6-verify-passes-a-damaged-spare-head.md) `verify` passed a damaged `head.spare`
+- [operator-G7](bug-operator-G7-undo-by-deletes-a-key-after-a-lease-expired.md) `undo --by` deleted a key after a lease had expired
+- [platform-P1](bug-platform-P1-the-way-back-lost-confirmed-writes.md) The upgrade's way back lost confirmed writes after a crash
+- [platform-P2](bug-platform-P2-light-nodes-drop-out-of-a-long-outage.md) Light nodes stop serving early in an outage of the bucket
+- [platform-P3](bug-platform-P3-writes-stop-in-0-s.md) An alert said that writes stop in 0 s, when they could go on for hours
+- [platform-P4](bug-platform-P4-undo-by-reports-nothing-for-writes-with-no-author.md) `undo --by` found nothing where it could not know
+- [record-A4](bug-record-A4-light-nodes-outvoted-a-quorum.md) Light nodes made a working quorum give way to one voter
+- [replication-R2](bug-replication-R2-an-outage-ended-an-upgrade-early.md) An outage of the bucket ended an upgrade early
+- [replication-R3](bug-replication-R3-unset-in-an-outage-shut-succession.md) Unsetting the outage lease in an outage shut the line of succession
+- [reports-U2](bug-reports-U2-undo-does-nothing-for-a-misspelt-name.md) `undo` did nothing for a misspelt prefix or user
+- [reports-U4](bug-reports-U4-numbers-that-were-misread.md) Numbers that were misread
+- [reports-U5](bug-reports-U5-a-file-system-with-no-size.md) A file system that reports no size counted as full
+- [reports-U7](bug-reports-U7-etcdctls-password-was-ignored.md) `ETCDCTL_PASSWORD` was ignored
+- [reports-U8](bug-reports-U8-the-check-passed-a-rule-that-deletes-the-cluster.md) `cairn check` passed a rule that deletes the cluster
+- [stress-X2](bug-stress-X2-callers-that-gave-up-kept-a-lock.md) Callers that gave up stayed in the queue, and then held the lock
+- [unshown-N1](bug-unshown-N1-one-damaged-write-cost-an-outage.md) One damaged write cost the rest of an outage
+- [unshown-N12](bug-unshown-N12-running-nodes-deleted-their-backlog-for-a-clone.md) Running nodes deleted their backlog for a clone
+- [unshown-N13](bug-unshown-N13-restarted-nodes-dropped-their-log-for-a-clone.md) Restarted nodes dropped their log for a clone
+- [unshown-N2](bug-unshown-N2-ready-nodes-had-no-checkpoint.md) All nodes were ready, and none had a checkpoint
+- [unshown-N3](bug-unshown-N3-a-rotten-checkpoint.md) Only a start noticed that a checkpoint had rotted
+- [unshown-N4](bug-unshown-N4-a-replaced-machine-took-the-last-copy.md) A machine that was switched off took the last copy of a value
+- [unshown-N5](bug-unshown-N5-refused-connections-in-an-outage.md) In an outage, a second of refused connections stopped writes
+- [unshown-N8 (K141)](bug-unshown-N8-a-starved-node-never-leads.md) A starved node never led, once its bid had failed
+- [unshown-N9 (K142)](bug-unshown-N9-a-restart-during-a-takeover.md) A voter's restart during a takeover stopped the cluster
+- [watches-W1](bug-watches-W1-a-light-node-could-not-replay-an-outage.md) A light node could not replay an outage with `prev_kv`
+- [D12](bug-weakened-D12-a-liveness-probe-moved-a-proxy.md) A liveness probe moved a proxy to another cluster
+- [weakened-D7](bug-weakened-D7-a-kill-during-the-last-check.md) The recipes killed a node during its last check of the bucket
