@@ -119,3 +119,23 @@ func TestALightNodeTakesTheSeatOfAVoterThatCannotFinishItsRestore(t *testing.T) 
 		heal()
 	})
 }
+
+func TestALeaderThatStopsHandsOverToAFollowerThatReachesTheBucket(t *testing.T) {
+	known.Bug(t, "ledger-3", "does not serve")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for whom := range 2 {
+			old := w.holder()
+			cutOff, well := w.others(old)[whom], w.others(old)[1-whom]
+			w.idle = true // so that neither follower is ahead
+			heal := cutOff.cutFromBucket()
+			w.runFor(w.config.Lease)
+			old.stop(func() {})
+			w.awaitService(2*second, well)
+			heal()
+			old.kill()
+			old.start()
+			w.idle = false
+			w.awaitHealth()
+		}
+	})
+}
