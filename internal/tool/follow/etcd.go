@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
 // callTimeout outlasts an election on either side. It is also the least between pings that gRPC allows.
@@ -144,6 +145,8 @@ func (m *mover) checkEtcd(ctx context.Context) (*pb.ResponseHeader, error) {
 	return present(ctx, m.etcd)
 }
 
+var errNoMember = errors.New("no answer")
+
 // dialLeader returns a client of one member: etcd's leader, if that is among the endpoints.
 func (m *mover) dialLeader(ctx context.Context, dial func(context.Context, clientv3.Config) (*clientv3.Client, error)) (*clientv3.Client, error) {
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
@@ -168,7 +171,7 @@ func (m *mover) dialLeader(ctx context.Context, dial func(context.Context, clien
 		}
 	}
 	if config.Endpoints == nil {
-		return nil, fmt.Errorf("no answer from %v", m.Etcd.Endpoints)
+		return nil, fmt.Errorf("%w from %v", errNoMember, m.Etcd.Endpoints)
 	}
 	return dial(ctx, config)
 }
@@ -209,13 +212,12 @@ func (d *download) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func sameUsers(ctx context.Context, etcd *clientv3.Client, n *nodes) (bool, error) {
+func sameUsers(ctx context.Context, etcd *clientv3.Client, ours *etcdapi.ImportProgress) (bool, error) {
 	ctx, cancel := forCall(ctx, callTimeout)
 	defer cancel()
 	theirs, err := authStatus(ctx, etcd)
 	if err != nil {
 		return false, fmt.Errorf("etcd: %w", err)
 	}
-	ours := n.progress.Load()
 	return theirs.AuthRevision == ours.AuthRevision && theirs.Enabled == ours.AuthEnabled, nil
 }

@@ -23,8 +23,23 @@ import (
 // etcd 3.5 stops heeding CORRUPT as the first alarm of the kind NOSPACE is raised, or the last one is disarmed.
 // So a fence has one of those too, which goes up first and comes down last.
 
-// fenceMark is the upper half of the member id under which a fence is raised. It spells "cair".
-const fenceMark = 0x63616972
+// A fence is raised under a member id that no member has. That is fenceMark, which spells "caI", then a tag of the users that the
+// cluster had, and then random bits. The cluster's users go on changing, so only the tag can tell later whether etcd's have.
+const (
+	fenceMark, tagBits, randomBits = 0x636149, 12, 28
+	// untaggedMark, which spells "cair", is the upper half of the fences of v0.5.0 and earlier.
+	untaggedMark = 0x63616972
+)
+
+// fencePrefix returns the id, without its random bits, of a fence before users of that revision. Enabling authentication takes none.
+func fencePrefix(revision uint64, enabled bool) uint64 {
+	if revision *= 2; enabled {
+		revision++
+	}
+	return fenceMark<<tagBits | revision%(1<<tagBits)
+}
+
+func isTagged(id uint64) bool { return id>>(tagBits+randomBits) == fenceMark }
 
 // A fence is one attempt's.
 type fence struct {
@@ -138,7 +153,7 @@ func (m *mover) fences(ctx context.Context) (map[uint64]bool, error) {
 	fences := map[uint64]bool{}
 	for _, a := range list.Alarms {
 		switch {
-		case a.MemberID>>32 == fenceMark:
+		case isTagged(a.MemberID), a.MemberID>>32 == untaggedMark:
 			fences[a.MemberID] = fences[a.MemberID] || a.Alarm == pb.AlarmType_NOSPACE
 		case a.Alarm == pb.AlarmType_CORRUPT:
 			return nil, finalf("etcd has an alarm that its member %x is corrupt: mend that first", a.MemberID)

@@ -59,13 +59,15 @@ type mover struct {
 	sawImporting    bool
 	compared        bool
 	switched        bool
-	raised          int // fences of this run that may still stand
+	raised          int      // fences of this run that may still stand
+	standing        []uint64 // the fences that were found after the switch
 
 	followingUsers sync.Mutex // so that one change costs one snapshot
 	usersSentFor   int64      // the nodes have every change of users from before this revision
 }
 
 // Run follows etcd until the switch, whoever makes it, and returns the last revision that the two share.
+// If another run makes it, this one stays until etcd has been stopped.
 func Run(ctx context.Context, o Options) (revision int64, err error) {
 	m := &mover{Options: o}
 	if err := Probe(ctx, o.Etcd); err != nil {
@@ -156,11 +158,11 @@ func (m *mover) session(ctx context.Context) (switchedAt int64, _ error) {
 		m.feed.stop()
 		m.feed = m.startFeed(ctx, at.Revision)
 	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return m.pump(ctx, n) })
+	tasks, feeding := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return m.pump(feeding, n) })
 	var overseen error
 	tasks.Go(func() error {
-		overseen = m.oversee(ctx, n)
+		overseen = m.oversee(feeding, n)
 		return overseen
 	})
 	err = tasks.Wait()
@@ -276,7 +278,7 @@ func (m *mover) catchUp(ctx context.Context, n *nodes) (lag time.Duration, _ err
 func (m *mover) followUsers(ctx context.Context, n *nodes) error {
 	m.followingUsers.Lock()
 	defer m.followingUsers.Unlock()
-	if same, err := sameUsers(ctx, m.etcd, n); same || err != nil {
+	if same, err := sameUsers(ctx, m.etcd, n.progress.Load()); same || err != nil {
 		return err
 	}
 	m.Logger.Info("etcd's users or roles have changed")
@@ -289,7 +291,7 @@ func (m *mover) followUsers(ctx context.Context, n *nodes) error {
 		return n.send(&store.Import{Source: m.source, Policy: policy})
 	})
 	if after := n.progress.Load(); err == nil && after.AuthRevision == before.AuthRevision && after.AuthEnabled == before.AuthEnabled {
-		if same, _ := sameUsers(ctx, m.etcd, n); !same {
+		if same, _ := sameUsers(ctx, m.etcd, n.progress.Load()); !same {
 			return finalf("the users in etcd's snapshot are older than the cluster's. %s", startOver)
 		}
 	}

@@ -41,9 +41,10 @@ func (m *mover) switchOver(ctx context.Context, n *nodes) error {
 	defer cancel()
 	var last *store.Import
 	m.raised++
-	fence := raise(paused, member, fenceMark<<32|uint64(rand.Uint32()))
+	users := n.progress.Load()
+	fence := raise(paused, member, fencePrefix(users.AuthRevision, users.AuthEnabled)<<randomBits|rand.Uint64N(1<<randomBits))
 	if err = fence.await(paused); err == nil {
-		last, err = m.readLast(paused, member, n)
+		last, err = m.readLast(paused, member, n, users)
 	}
 	if err = cmp.Or(context.Cause(paused), err); err != nil {
 		return m.callOff(ctx, fence, err)
@@ -59,8 +60,8 @@ func (m *mover) switchOver(ctx context.Context, n *nodes) error {
 	return errSwitched
 }
 
-// readLast returns the command to switch, once the cluster has all of etcd's revisions. The member has applied the fence.
-func (m *mover) readLast(ctx context.Context, member *clientv3.Client, n *nodes) (*store.Import, error) {
+// readLast returns the command to switch, once the cluster has all of etcd's revisions. The member has applied the fence, which names those users.
+func (m *mover) readLast(ctx context.Context, member *clientv3.Client, n *nodes, users *etcdapi.ImportProgress) (*store.Import, error) {
 	last := &store.Import{Source: m.source, Switch: true}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.Go(func() error { return checkStopped(ctx, member) })
@@ -77,7 +78,7 @@ func (m *mover) readLast(ctx context.Context, member *clientv3.Client, n *nodes)
 		return err
 	})
 	reads.Go(func() error {
-		if same, err := sameUsers(ctx, member, n); !same {
+		if same, err := sameUsers(ctx, member, users); !same {
 			return cmp.Or(err, errors.New("etcd's users or roles have just changed"))
 		}
 		return nil
@@ -107,55 +108,4 @@ func readLeases(ctx context.Context, member *clientv3.Client) ([]store.Lease, er
 		})
 	}
 	return leases, reads.Wait()
-}
-
-// checkSwitched fails unless etcd is still stopped, and has nothing that the cluster lacks. Or a script would move clients that lose writes by it.
-func (m *mover) checkSwitched(ctx context.Context, n *nodes) error {
-	m.switched = true
-	if m.sawImporting && !m.Switch { // whoever made the switch checks it, and may have stopped etcd since
-		return nil
-	}
-	at := n.progress.Load()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
-	defer cancel()
-	var err error
-	_ = m.retry(ctx, func() error {
-		err = m.checkLeftBehind(ctx, at)
-		return err
-	})
-	switch {
-	case isFinal(err):
-		return finalf("the cluster switched at revision %d, but %v", at.Source.SwitchedAt, err)
-	case err != nil:
-		return finalf("the cluster switched at revision %d, and takes writes. But etcd does not show that it has not changed since: %v", at.Source.SwitchedAt, err)
-	}
-	return nil
-}
-
-func (m *mover) checkLeftBehind(ctx context.Context, at *etcdapi.ImportProgress) error {
-	member, err := m.dialLeader(ctx, dial)
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	if err := checkStopped(ctx, member); err != nil {
-		return fmt.Errorf("%w: the two may be separate stores now", err)
-	}
-	now, err := present(ctx, member)
-	if err != nil {
-		return err
-	}
-	if now.Revision != at.Source.SwitchedAt {
-		return finalf("etcd has gone on to revision %d: the two are separate stores now", now.Revision)
-	}
-	// The cluster's own users may have changed since, and enabling authentication takes no revision.
-	users, err := member.AuthStatus(ctx)
-	if err != nil {
-		return err
-	}
-	enabledSince := users.AuthRevision == at.AuthRevision && users.Enabled && !at.AuthEnabled
-	if users.AuthRevision > at.AuthRevision || enabledSince {
-		return finalf("etcd's users or roles have changed since they were copied. The cluster takes writes: make that change there too, and then stop etcd and move its clients")
-	}
-	return nil
 }

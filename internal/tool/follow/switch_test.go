@@ -53,7 +53,7 @@ func moverOf(t *testing.T, register func(*grpc.Server)) *mover {
 
 func TestAFrozenMemberDoesNotKeepTheFenceUp(t *testing.T) {
 	m := moverOf(t, func(s *grpc.Server) { pb.RegisterMaintenanceServer(s, new(frozenFirst)) })
-	if err := m.callOff(t.Context(), raise(t.Context(), m.etcd, fenceMark<<32), errors.New("too slow")); !strings.Contains(err.Error(), "takes writes again") {
+	if err := m.callOff(t.Context(), raise(t.Context(), m.etcd, untaggedMark<<32), errors.New("too slow")); !strings.Contains(err.Error(), "takes writes again") {
 		t.Error(err)
 	}
 }
@@ -90,7 +90,7 @@ func TestAFenceThatGoesUpAfterTheSwitchWasCalledOffIsLiftedToo(t *testing.T) {
 	etcd := &lateRaiser{frozen: make(chan struct{}), thaw: make(chan struct{}), raised: make(chan struct{})}
 	m := moverOf(t, func(s *grpc.Server) { pb.RegisterMaintenanceServer(s, etcd) })
 	m.Logger = slog.New(slog.NewTextHandler(etcd, nil))
-	f := raise(t.Context(), m.etcd, fenceMark<<32)
+	f := raise(t.Context(), m.etcd, untaggedMark<<32)
 	<-etcd.frozen
 	err := m.callOff(t.Context(), f, errors.New("too slow"))
 	select {

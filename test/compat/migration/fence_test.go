@@ -42,28 +42,33 @@ func TestEtcdStaysStoppedThoughItsOwnAlarmOfSpaceComesAndGoes(t *testing.T) {
 	}
 }
 
-// switchedAway returns an etcd that has been stopped by a switch, and a way to run that again.
-func switchedAway(t *testing.T) (etcd *clientv3.Client, again func() *target.Process) {
-	etcd = startEtcd(t)
+// switchedAway returns an etcd that has been stopped by a switch, the nodes, and the run that was following it.
+func switchedAway(t *testing.T) (*clientv3.Client, *target.Cairn, *target.Process) {
+	etcd := startEtcd(t)
 	_, err := etcd.UserAdd(t.Context(), "bob", "his")
 	require.NoError(t, err)
-	nodes, _ := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, quickBucket))
-	again = func() *target.Process { return target.Switch(t, etcd.Endpoints(), nodes.Cluster) }
-	again().Ends(0, switched)
-	return etcd, again
+	nodes, follower := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, quickBucket))
+	target.Switch(t, etcd.Endpoints(), nodes.Cluster).Ends(0, switched)
+	return etcd, nodes, follower
 }
 
-func TestASwitchReportsAChangeOfUsersThatItLeftBehind(t *testing.T) {
+func TestAChangeOfUsersThatIsLeftBehindIsReportedThoughTheClustersOwnHaveChanged(t *testing.T) {
 	t.Parallel()
-	etcd, again := switchedAway(t)
+	etcd, nodes, follower := switchedAway(t)
+	for _, role := range []string{"a", "b"} {
+		_, err := clustertest.Client(t, nodes.Endpoints()...).RoleAdd(t.Context(), role)
+		require.NoError(t, err)
+	}
+	target.Switch(t, etcd.Endpoints(), nodes.Cluster).Ends(0, switched)
 	_, err := etcd.UserDelete(t.Context(), "bob")
 	require.NoError(t, err)
-	again().Ends(1, "users or roles have changed since they were copied")
+	target.Switch(t, etcd.Endpoints(), nodes.Cluster).Ends(1, "users or roles have changed since they were copied")
+	follower.Ends(1, "users or roles have changed since they were copied")
 }
 
 func TestEtcdTakesNoChangeOfUsersOnceTheSwitchHasExited(t *testing.T) {
 	known.Bug(t, "N8", "etcd confirmed it")
-	etcd, _ := switchedAway(t)
+	etcd, _, _ := switchedAway(t)
 	_, err := etcd.UserDelete(t.Context(), "bob")
 	require.Error(t, err, "etcd confirmed it")
 }

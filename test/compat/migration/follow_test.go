@@ -150,7 +150,7 @@ func TestAMoveUnderLoadKeepsEveryRevisionThroughKills(t *testing.T) {
 	killed.Kill()
 	target.Switch(t, members.Endpoints(), nodes.Cluster).Ends(0, switched)
 	last := revisionOf(t, etcd)
-	follower.Ends(0, fmt.Sprintf("%s %d:", switched, last))
+	follower.Await("stop it now")
 	require.GreaterOrEqual(t, last, confirmed)
 
 	// The leases of 2 s that were alive at the switch expire on Cairn, and never on etcd.
@@ -176,6 +176,9 @@ func TestAMoveUnderLoadKeepsEveryRevisionThroughKills(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "600 [/held]", fmt.Sprintf("%d %s", lease.GrantedTTL, lease.Keys))
 	require.NoError(t, errors.Join(writes(t, cairn, held.ID)...))
+	require.True(t, follower.Running())
+	members.Stop()
+	follower.Ends(0, fmt.Sprintf("%s %d:", switched, last))
 }
 
 func TestAWatchMayStartWhereverItCouldOnEtcd(t *testing.T) {
