@@ -53,6 +53,7 @@ func finish(ctx context.Context, a *archive.Archive, earlier *head.Head, state *
 	if earlier.Floor != state.Position() || earlier.Tip.Revision < entry.JumpMin { // a copy of a running etcd has not jumped
 		return fmt.Errorf("%w: an interrupted run made cluster %x from other data, as of revision %d", ErrClusterExists, earlier.Cluster, earlier.Floor.Revision)
 	}
+	dropLeftovers(ctx, a, earlier.Cluster, earlier.Cluster)
 	_, err := identity.Ensure(ctx, a, earlier.Cluster)
 	return err
 }

@@ -42,8 +42,14 @@ func putFirstHead(ctx context.Context, a *archive.Archive, h head.Head) error {
 		// What stood in the way may be an earlier attempt whose reply was lost.
 		var found head.Version
 		if found, err = a.CurrentHead(ctx); err == nil && found.Cluster != h.Cluster {
+			if found.Counter != 0 && h.Tip.Index > 0 {
+				dropLeftovers(ctx, a, found.Cluster, h.Cluster)
+			}
 			return ErrClusterExists
 		}
+	}
+	if err == nil && h.Tip.Index > 0 { // before the identity, so that a run which is interrupted here can be finished
+		dropLeftovers(ctx, a, h.Cluster, h.Cluster)
 	}
 	if err == nil && a.Options().URL != "" {
 		_, err = identity.Ensure(ctx, a, h.Cluster)
