@@ -37,6 +37,9 @@ func (v view) List(ctx context.Context, prefix string) ([]bucket.Object, error) 
 	return objects, err
 }
 
+// Register is where restores note their revisions. That is the only thing that a reader writes.
+func (v view) Register() bucket.Bucket { return v.backup }
+
 func (view) Put(context.Context, string, []byte, bucket.Condition) (string, error) {
 	return "", errReadOnly
 }

@@ -127,9 +127,8 @@ func JumpForFork(ctx context.Context, a *archive.Archive, to *archive.Archive, h
 	switch {
 	case err == nil:
 	case isReadOnly(err), acceptsChance(ctx):
-		a.Options().Logger.Warn("the source's ledger cannot be written; "+byChance, "error", err)
 		fork = head.Ledger{}
-		ownBlock(&fork, unclaimed(max(known, found.Next, highest)))
+		ownBlock(&fork, startApart(ctx, a, max(known, found.Next, highest), err))
 	case errors.Is(err, ErrUnclaimed):
 		return entry.Body{}, err
 	default:

@@ -93,7 +93,7 @@ func claim(ctx context.Context, a *archive.Archive, take func(*head.Ledger)) (kn
 	err = updateLedger(ctx, a, a.Bucket(), func(l *head.Ledger) error {
 		defer func() { known = max(known, l.Next) }()
 		if l.Next == 0 {
-			warnIfLost(ctx, a)
+			l.Next = pastLost(ctx, a)
 		}
 		if l.Family == 0 {
 			l.Family = newFamily()

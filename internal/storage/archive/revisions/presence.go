@@ -41,13 +41,16 @@ func wasBegun(ctx context.Context, a *archive.Archive, cluster uint64) (begun bo
 	return begun, err
 }
 
-// warnIfLost is for one who has found no ledger, and is about to begin another.
-func warnIfLost(ctx context.Context, a *archive.Archive) {
+// pastLost is for one who has found no ledger, and is about to begin another. If one has been lost, it returns a revision beyond
+// what that is likely to have given out: the cluster's own block, the gap after it, and as much again for restores.
+func pastLost(ctx context.Context, a *archive.Archive) int64 {
 	if v, err := a.ReadHead(ctx); err == nil {
 		if begun, _ := wasBegun(ctx, a, v.Cluster); begun {
 			a.Options().Logger.Warn("the ledger of revisions has been lost, and is begun again; "+byChance, "object", objname.Ledger)
+			return v.Tip.Revision + 3*largeBlock
 		}
 	}
+	return 0
 }
 
 // Verify returns an [archive.DamageError] if the cluster's ledger is damaged, or has been deleted.
