@@ -90,7 +90,8 @@ func (m *mover) checkUnchanged(ctx context.Context, etcd *clientv3.Client, at *e
 
 // outlastEtcd returns once none of etcd's members answers. It fails as soon as etcd has a change that the cluster lacks.
 func (m *mover) outlastEtcd(ctx context.Context, at *etcdapi.ImportProgress) error {
-	for warning := (rate.Sometimes{Interval: callTimeout}); ; {
+	warning := rate.Sometimes{Interval: callTimeout}
+	for {
 		switch err := m.checkUnchanged(ctx, m.etcd, at); {
 		case errors.As(err, new(finalError)):
 			return err
