@@ -47,6 +47,7 @@ func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, reques
 		return false
 	}
 	a.done = done
+	a.call.SetPayer(r.payerFor(ctx, request))
 	if !a.call.Start(withTicket(ctx), conn, method, request, tag) {
 		a.finish(context.Canceled)
 		return false

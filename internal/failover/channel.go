@@ -87,10 +87,8 @@ func (c *Channel) HasLostItsCluster() bool {
 
 // Voterless reports whether a ready node says that writes commit through the bucket.
 func (c *Channel) Voterless() bool {
-	p := c.pool.(*pool)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && n.link.view.Voterless })
+	k := c.state.Load().picker
+	return k != nil && k.voterless
 }
 
 // Close fails every call.
@@ -122,6 +120,9 @@ func (c *Channel) invokeOnce(ctx context.Context, method string, request, reply 
 	if err != nil {
 		return err
 	}
+	if payer := c.retrier.payerFor(ctx, request); payer != nil {
+		options = append(slices.Clip(options), grpcclient.PaidBy{Payer: payer})
+	}
 	err = conn.Invoke(withTicket(ctx), method, request, reply, options...)
 	done(balancer.DoneInfo{Err: err, BytesReceived: err == nil})
 	return err
@@ -134,6 +135,13 @@ func (c *Channel) openOnce(ctx context.Context, desc *grpc.StreamDesc, _ *grpc.C
 	}
 	context.AfterFunc(ctx, func() { done(balancer.DoneInfo{Err: ctx.Err()}) })
 	return conn.NewStream(ctx, desc, method, options...)
+}
+
+func (r *Retrier) payerFor(ctx context.Context, request any) grpcclient.Payer {
+	if r.PayerOf == nil || !isRead(request) {
+		return nil
+	}
+	return r.PayerOf(ctx)
 }
 
 // withTicket returns the context in which to make a call whose node has just been picked.

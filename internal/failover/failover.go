@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
+
+	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 )
 
 // reconnect replaces gRPC's pauses between attempts to connect, which grow to two
@@ -41,6 +43,8 @@ type Retrier struct {
 	Sender func(context.Context) string
 	// ConfirmCaller, if not nil, fails unless a call's caller is still waiting, which a live context may not show.
 	ConfirmCaller func(context.Context) error
+	// PayerOf, if not nil, returns who pays for the response to a Channel's read. If that cannot, the read fails with a quota.NoRoomError.
+	PayerOf func(context.Context) grpcclient.Payer
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
@@ -93,6 +97,8 @@ type NodeState struct {
 	Cluster, Recovered, Identity, Epoch uint64
 	// Zone is that of a usable node.
 	Zone string
+	// Voterless says that it is ready, and that writes commit through the bucket.
+	Voterless bool
 	// Error says why the node is not usable, if that is known.
 	Error string
 }

@@ -31,12 +31,12 @@ type clientGate struct {
 }
 
 // enter returns what to call when the write is over, or nil if it is refused.
-func (c *clientGate) enter(ctx context.Context, requestBytes int) (leave func(answered bool)) {
-	if c.underWay.Add(1) <= ungatedMax {
+func (c *clientGate) enter(ctx context.Context, requestBytes int, voterless *atomic.Bool) (leave func(answered bool)) {
+	if c.underWay.Add(1) <= ungatedMax || voterless.Load() {
 		return c.leaveUngated
 	}
 	c.underWay.Add(-1)
-	gate, cost := c.use(), 1+int64(requestBytes/fair.BytesPerCost)
+	gate, cost := c.use(voterless), 1+int64(requestBytes/fair.BytesPerCost)
 	ticket := &quota.Ticket{Claim: fair.Claim{Caller: quota.CallerFor("", "", cost), Cost: cost}}
 	if deadline, ok := ctx.Deadline(); ok {
 		ticket.Left = quota.Useful(time.Until(deadline))
@@ -59,12 +59,12 @@ func (c *clientGate) enter(ctx context.Context, requestBytes int) (leave func(an
 func (c *clientGate) leaveUngated(bool) { c.underWay.Add(-1) }
 
 // use returns the gate, which is tended only while it is in use.
-func (c *clientGate) use() *quota.Gate {
+func (c *clientGate) use(voterless *atomic.Bool) *quota.Gate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.gate == nil {
 		c.gate = quota.NewGate(quota.GateOptions{State: func() quota.GateState {
-			return quota.GateState{Stopped: time.Since(time.Unix(0, c.answeredAt.Load())) > stoppedAfter}
+			return quota.GateState{Stopped: time.Since(time.Unix(0, c.answeredAt.Load())) > stoppedAfter, Voterless: voterless.Load()}
 		}})
 	}
 	if c.users++; c.users == 1 {

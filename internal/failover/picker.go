@@ -49,8 +49,9 @@ type attempt struct {
 type findings struct {
 	// cluster is the one that the first call went to. It binds the further connections
 	// that etcd's client makes with the same options, for calls about one node.
-	cluster atomic.Uint64
-	oneNode atomic.Bool // the last call had no choice
+	cluster   atomic.Uint64
+	oneNode   atomic.Bool // the last call had no choice
+	voterless atomic.Bool // as its picker was
 }
 
 type attemptKey struct{}
@@ -64,6 +65,7 @@ type picker struct {
 	labels        map[*node]metadata.MD      // name the same as the addressees of calls
 	homes         []home
 	leader        *node
+	voterless     bool  // a ready node says that writes commit through the bucket
 	failure       error // for every call, once no node has been usable for a while
 }
 
@@ -71,7 +73,7 @@ type picker struct {
 func (k *picker) equal(other *picker) bool {
 	sameConnections := maps.Equal(k.subs, other.subs) && maps.EqualFunc(k.labels, other.labels, sameLabel)
 	sameNodes := slices.Equal(k.ready, other.ready) && slices.Equal(k.usable, other.usable) && slices.Equal(k.homes, other.homes)
-	return sameConnections && sameNodes && k.leader == other.leader && errors.Is(k.failure, other.failure)
+	return sameConnections && sameNodes && k.leader == other.leader && k.voterless == other.voterless && errors.Is(k.failure, other.failure)
 }
 
 // publish gives gRPC a new picker if the last one is out of date. It returns when
@@ -95,7 +97,7 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 			continue
 		}
 		if k.usable = append(k.usable, n); n.ready() {
-			k.ready = append(k.ready, n)
+			k.ready, k.voterless = append(k.ready, n), k.voterless || n.link.view.Voterless
 		}
 	}
 	k.homes = p.findHomes(k.usable, now)
@@ -185,6 +187,9 @@ func (k *picker) pick(ctx context.Context) (balancer.PickResult, error) {
 	}
 	if one := len(k.subs) == 1; a.findings.oneNode.Load() != one {
 		a.findings.oneNode.Store(one)
+	}
+	if a.findings.voterless.Load() != k.voterless {
+		a.findings.voterless.Store(k.voterless)
 	}
 	n := k.leader
 	if n == nil || a.method != pb.Maintenance_MoveLeader_FullMethodName {

@@ -100,7 +100,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	}
 	var leaveGate func(answered bool)  // after the first copy
 	if r.RetryOverload && !w.inDoubt { // a proxy has a gate of its own
-		if leaveGate = r.gate.enter(ctx, w.bytes); leaveGate == nil {
+		if leaveGate = r.gate.enter(ctx, w.bytes, &r.findings.voterless); leaveGate == nil {
 			return cmp.Or(status.FromContextError(ctx.Err()).Err(), rpctypes.ErrGRPCRequestTooManyRequests)
 		}
 		defer func() {

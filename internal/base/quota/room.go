@@ -90,6 +90,13 @@ type Room struct {
 	overdrawn *responseLine // or nil
 }
 
+// A NoRoomError ends a read before its response has been taken in. The read can be made again once it has a Room of that size.
+type NoRoomError struct{ Bytes int64 }
+
+func (e NoRoomError) Error() string {
+	return fmt.Sprintf("no room for a response of %d bytes", e.Bytes)
+}
+
 // Room returns a Room of no size.
 func (a *Account) Room() Room { return Room{account: a} }
 

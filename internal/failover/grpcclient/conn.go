@@ -23,6 +23,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
 )
 
 const (
@@ -138,7 +140,8 @@ func (c *Conn) Serve() {
 
 // finish is how the reader ends a stream.
 func (c *Conn) finish(s *stream, err error) {
-	if s.end(err, false); s.tag != nil {
+	_, ours := err.(quota.NoRoomError)
+	if s.end(err, ours); s.tag != nil {
 		c.tags = append(c.tags, s.tag)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
@@ -55,9 +56,14 @@ func (s *stream) awaited() bool { return s.waiting && len(s.inbox) == 0 }
 
 // receive gathers a frame's data into responses. Only the connection's reader calls it.
 func (s *stream) receive(f *http2.DataFrame) error {
-	if f.StreamEnded() {
-		defer s.conn.finish(s, errNoStatus)
-	}
+	var unpaid quota.NoRoomError
+	defer func() { // without the lock
+		if unpaid.Bytes > 0 {
+			s.conn.finish(s, unpaid)
+		} else if f.StreamEnded() {
+			s.conn.finish(s, errNoStatus)
+		}
+	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err != nil {
@@ -78,6 +84,10 @@ func (s *stream) receive(f *http2.DataFrame) error {
 			if s.missing = int(binary.BigEndian.Uint32(s.prefix[1:])); s.missing <= len(data) && s.passOn(data[:s.missing]) {
 				data, s.prefixed = data[s.missing:], 0
 				continue
+			}
+			if s.payer != nil && s.missing > unawaitedBytes && !s.payer.TryKeep(int64(s.missing)) {
+				unpaid.Bytes = int64(s.missing)
+				return nil
 			}
 			s.beginResponse()
 		}

@@ -23,6 +23,7 @@ type stream struct {
 	oneRequest bool
 	unary      bool          // its receiver is woken only by its end
 	tag        any           // see Call.Start
+	payer      Payer         // may be nil
 	shortcut   Shortcut      // may be nil
 	readable   chan struct{} // wakes the receiver
 

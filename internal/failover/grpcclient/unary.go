@@ -12,8 +12,20 @@ import (
 // A Call is a unary call. One that is started needs no goroutine to wait for it.
 type Call struct{ s stream }
 
-// Invoke implements grpc.ClientConnInterface. It takes no options.
-func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+// A Payer is asked before memory is taken for a unary call's large response. It must not wait: the goroutine that reads the whole connection asks.
+type Payer interface{ TryKeep(bytes int64) bool }
+
+// PaidBy is the option that gives a unary call a Payer.
+type PaidBy struct {
+	grpc.EmptyCallOption
+	Payer
+}
+
+// SetPayer may precede Start.
+func (call *Call) SetPayer(p Payer) { call.s.payer = p }
+
+// Invoke implements grpc.ClientConnInterface. Its one option is PaidBy.
+func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	if err := ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
 	}
@@ -22,6 +34,11 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, _ 
 		return err
 	}
 	call := new(Call)
+	for _, option := range options {
+		if by, ok := option.(PaidBy); ok {
+			call.SetPayer(by.Payer)
+		}
+	}
 	call.init(ctx, c)
 	fields := call.s.appendFields(make([]string, 0, fieldsUsual), ctx, method)
 	c.mu.Lock()

@@ -208,6 +208,18 @@ func AnnouncedIn(encoded []byte) (size int64, ok bool) {
 	return int64(value), ok
 }
 
+// Continued is a field that etcd's WatchResponse lacks. It says that the next response has more of the same message's events.
+// Only the JSON gateway is sent it.
+var Continued = encodeField(continuedField, 1)
+
+const continuedField = 4002
+
+// IsContinued reports whether a response has that field.
+func IsContinued(response proto.Message) bool {
+	_, has := decodeField(response, continuedField)
+	return has
+}
+
 func encodeField(field protowire.Number, value uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.VarintType), value)
 }

@@ -138,11 +138,15 @@ func (w *watchSender) send(r *watch.Response) error {
 	if err == nil {
 		err = w.workarounds.Answer(&w.head)
 	}
+	inPieces := w.stream.ReaderPays && !r.MayFragment && eventsWithin(r.Events, w.JSONWholeMax()) < len(r.Events)
 	for events, more := r.Events, true; more && err == nil; {
 		n := w.eventsThatFit(r, events)
+		if inPieces {
+			n = eventsWithin(events, frontend.JSONPieceBytes)
+		}
 		more = n < len(events)
-		w.head.Fragment = more
-		err, events = w.write(events[:n]), events[n:]
+		w.head.Fragment = more && !inPieces
+		err, events = w.write(events[:n], more && inPieces), events[n:]
 	}
 	if err != nil {
 		return err
@@ -152,10 +156,13 @@ func (w *watchSender) send(r *watch.Response) error {
 }
 
 // write sends one message.
-func (w *watchSender) write(events []watch.Event) error {
+func (w *watchSender) write(events []watch.Event, continued bool) error {
 	defer w.clearPieces()
 	w.encodeHead()
 	size := len(w.encoded)
+	if continued {
+		w.pieces, size = append(w.pieces, extension.Continued), size+len(extension.Continued)
+	}
 	for _, event := range events {
 		size += event.Len()
 	}
@@ -236,7 +243,11 @@ func (w *watchSender) eventsThatFit(r *watch.Response, events []watch.Event) int
 	}
 	const fragmentFlagBytes = 2
 	w.head.Fragment = false
-	room := w.options.MaxRequestBytes + frontend.MessageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
+	return eventsWithin(events, w.options.MaxRequestBytes+frontend.MessageOverheadBytes-proto.Size(&w.head)-fragmentFlagBytes)
+}
+
+// eventsWithin returns how many events fit in room, or 1 if not even the first does.
+func eventsWithin(events []watch.Event, room int) int {
 	for i, event := range events {
 		if room -= event.Len(); room <= 0 {
 			return max(1, i)

@@ -291,7 +291,11 @@ func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 	if err := messages.Decode(&message); err != nil {
 		return err
 	}
-	if decoded := decodedBytes(message); decoded > grpcserver.DecodedBytesFree {
+	lists, stack := decodedBytes(message)
+	if stack >= grpcserver.DeepBytes && b.endStream == nil { // over HTTP/1 the goroutine is the connection's
+		b.answer.Header().Set("Connection", "close")
+	}
+	if decoded := lists + stack; decoded > grpcserver.DecodedBytesFree {
 		if err := b.reserve(decoded); err != nil {
 			b.refuse(err)
 			return err
@@ -311,7 +315,7 @@ func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 }
 
 // decodedBytes is grpcserver.DecodedBytes for well-formed JSON, whose decoder takes twice the stack.
-func decodedBytes(message []byte) int64 {
+func decodedBytes(message []byte) (lists, stack int64) {
 	// Each message in a list begins with a brace, an operation has two, and base64 has none.
 	braces, deepest := bytes.Count(message, []byte("{")), 0
 	for i, depth, quoted := 0, 0, false; braces > grpcserver.LevelsFree && i < len(message); i++ {
@@ -327,5 +331,5 @@ func decodedBytes(message []byte) int64 {
 			depth--
 		}
 	}
-	return int64(braces)*grpcserver.ItemBytes/2 + 2*grpcserver.LevelBytes*int64(max(deepest-grpcserver.LevelsFree, 0))
+	return int64(braces) * grpcserver.ItemBytes / 2, 2 * grpcserver.LevelBytes * int64(max(deepest-grpcserver.LevelsFree, 0))
 }

@@ -239,50 +239,6 @@ func (s *Frontend) interceptGatewayStream(
 // a burst of them would fill the limit, and then turn each other away.
 func IsGateways(ctx context.Context) bool { return connectionOf(ctx) == nil }
 
-// A payingWatch waits for room before it takes in a large response, and keeps that until the JSON
-// has been written. Events cannot be dropped once they are at hand, as other responses can.
-type payingWatch struct {
-	grpc.ClientStream
-	frontend *Frontend
-	ctx      context.Context
-	name     string
-}
-
-// watchKey is the metadata that names a payingWatch, in Frontend.heldBack. All values but the last are its client's.
-const watchKey = "cairn-gateway-watch"
-
-// HoldsBack reports whether a call is a watch that the gateway is not reading for lack of room. Its client is not to blame for that.
-func (s *Frontend) HoldsBack(ctx context.Context) (held bool) {
-	if names := metadata.ValueFromIncomingContext(ctx, watchKey); len(names) > 0 {
-		_, held = s.heldBack.Load(names[len(names)-1])
-	}
-	return held
-}
-
-func (w payingWatch) await(room *quota.Room, bytes int64) error {
-	w.frontend.heldBack.Store(w.name, nil)
-	defer w.frontend.heldBack.Delete(w.name)
-	return w.frontend.Await(w.ctx, room, bytes)
-}
-
-func (w payingWatch) RecvMsg(response any) error {
-	if err := w.ClientStream.RecvMsg(response); err != nil {
-		return err
-	}
-	size, announced := extension.Announced(response.(proto.Message))
-	if !announced {
-		return nil
-	}
-	a := &w.ctx.Value(bodyKey{}).(*gatewayBody).answer
-	a.release()
-	room := a.account.Room()
-	if cost := jsonFactor * size; !room.TryGrow(cost) && w.await(&room, cost) != nil {
-		return LimitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
-	}
-	a.giveBack = room.Release
-	return w.ClientStream.RecvMsg(response)
-}
-
 // An answer is the gateway's response to one request. Only its handler's goroutine uses it.
 type answer struct {
 	http.ResponseWriter

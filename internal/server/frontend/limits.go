@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"syscall"
@@ -56,7 +57,10 @@ func (s *Frontend) chargingResponses(next grpc.UnaryServerInterceptor) grpc.Unar
 			ctx = s.options.Repeatable(ctx)
 		}
 		response, err := next(ctx, request, info, handler)
-		if err != nil {
+		ask := func() (any, error) { return next(ctx, request, info, handler) }
+		if unpaid, ok := errors.AsType[quota.NoRoomError](err); ok {
+			return s.askAgain(ctx, unpaid.Bytes, ask)
+		} else if err != nil {
 			return nil, err
 		}
 		// One that did not come from build shares its bytes with the store, or is a proxy's.
@@ -64,11 +68,8 @@ func (s *Frontend) chargingResponses(next grpc.UnaryServerInterceptor) grpc.Unar
 		if call.Fit(size) || size < ResponseBytesFree {
 			return response, nil
 		}
-		ask := func() (any, error) { return next(ctx, request, info, handler) }
 		if mayAskAgain && onlyReads(request) {
-			room := call.Account().Room()
-			if room.TryGrow(size) {
-				call.Keep(&room)
+			if call.TryKeep(size) {
 				return response, nil
 			}
 			return s.askAgain(ctx, size, ask)
@@ -105,19 +106,19 @@ func (s *Frontend) askWriteAgain(ctx context.Context, size, applied int64, ask f
 // askAgain waits, with empty hands, for the room that a response lacked, and then asks for it again.
 func (s *Frontend) askAgain(ctx context.Context, size int64, ask func() (any, error)) (any, error) {
 	call := grpcserver.CallOf(ctx)
-	room := call.Account().Room()
 	for wanted := size; ; wanted = size + size/4 { // it is growing, and must not outgrow each room in turn
+		room := call.Account().Room()
 		if err := s.Await(ctx, &room, wanted); err != nil {
 			return nil, cmp.Or(status.FromContextError(ctx.Err()).Err(), LimitError(err))
 		}
+		call.Keep(&room)
 		response, err := ask()
-		if err != nil {
-			room.Release()
+		if unpaid, ok := errors.AsType[quota.NoRoomError](err); ok {
+			size = unpaid.Bytes
+		} else if err != nil {
 			return nil, err
-		}
-		if size = int64(proto.Size(response.(proto.Message))); size <= room.Bytes() || room.TryGrow(size) {
-			room.Resize(size)
-			call.Keep(&room)
+		} else if size = int64(proto.Size(response.(proto.Message))); call.TryKeep(size) {
+			call.Fit(size)
 			return response, nil
 		}
 	}

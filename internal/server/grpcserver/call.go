@@ -37,6 +37,8 @@ type Call struct {
 	Trace
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
+	deep     bool // its request may have grown the stack of the goroutine that decoded it
+
 	// IsWrite is a Screen's to set. The call then counts among its connection's unsent writes while its response waits for room.
 	IsWrite bool
 
@@ -120,6 +122,20 @@ func (c *Call) KeepTurn(end *func()) {
 	if last := c.endTurn.Swap(end); last != nil {
 		(*last)()
 	}
+}
+
+// TryKeep makes the room that the call keeps at least so large, if it can now.
+func (c *Call) TryKeep(bytes int64) bool {
+	room := c.room.Swap(nil)
+	if room == nil {
+		room = new(c.account.Room())
+	}
+	if bytes > room.Bytes() && !room.TryGrow(bytes) {
+		room.Release()
+		return false
+	}
+	c.Keep(room)
+	return true
 }
 
 // Fit resizes the room that the call keeps, and reports whether there is one.

@@ -21,6 +21,8 @@ const (
 	// and that may then wait. The first LevelsFree are left to the limit on streams.
 	LevelBytes = 1 << 10
 	LevelsFree = 16
+	// A goroutine ends with any request that is charged DeepBytes, and is not used for another.
+	DeepBytes = 64 * LevelBytes
 	// DecodedBytesFree are left to the limit on streams.
 	DecodedBytesFree = 16 * ItemBytes
 )
@@ -85,9 +87,11 @@ func listBytes(b []byte, d protoreflect.MessageDescriptor) (total int64, levels 
 
 // decode decodes the message that was last received.
 func (c *Call) decode(message *buffer, m proto.Message) error {
-	if err := c.chargeDecoded(DecodedBytes(message.bytes, m)); err != nil {
+	n := DecodedBytes(message.bytes, m)
+	if err := c.chargeDecoded(n); err != nil {
 		return err
 	}
+	c.deep = n >= DeepBytes
 	if err := proto.Unmarshal(message.bytes, m); err != nil {
 		return status.Errorf(codes.Internal, "cannot unmarshal the request: %v", err)
 	}

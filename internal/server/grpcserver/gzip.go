@@ -80,25 +80,49 @@ func (c *Call) unpack(packed []byte) (plain []byte, _ error) {
 
 func (c *Call) packs(size int) bool { return c.gzip && size >= gzipBytesMin }
 
-// writePacked writes a whole message.
+// writePacked writes a whole message. The packed copy needs room of its own, and without that the message goes as it is.
 func (c *Call) writePacked(size int, pieces [][]byte) error {
-	var packed bytes.Buffer
+	room := c.account.Room()
+	defer room.Release()
+	if size >= QueuedBytesMin && !room.TryGrow(int64(size)) {
+		return c.write(newOutgoing(size, pieces))
+	}
+	var packed pile
 	err := c.inTurnIfLarge(size, func() error {
 		w := gzipWriters.Get().(*gzip.Writer)
 		defer gzipWriters.Put(w)
 		defer w.Reset(nil) // or the pool would keep the message
 		w.Reset(&packed)
 		for _, piece := range pieces {
-			_, _ = w.Write(piece) // as a buffer's writes, it cannot fail
+			_, _ = w.Write(piece) // as a pile's writes, it cannot fail
 		}
 		return w.Close()
 	})
 	if err != nil {
 		return err
-	} else if packed.Len() >= size {
+	}
+	n := lengthOf(packed)
+	if n >= size {
+		room.Release()
 		return c.write(newOutgoing(size, pieces))
 	}
-	m := newOutgoing(packed.Len(), [][]byte{packed.Bytes()})
+	room.Resize(min(int64(n), room.Bytes()))
+	m := newOutgoing(n, packed)
 	m.prefix[0] = 1
 	return c.write(m)
+}
+
+// A pile is a buffer that is not copied whole as it grows.
+type pile [][]byte
+
+func (p *pile) Write(b []byte) (int, error) {
+	const pieceBytes = 32 << 10
+	if last := len(*p) - 1; last >= 0 && len((*p)[last]) < pieceBytes {
+		(*p)[last] = append((*p)[last], b...)
+	} else if last >= 0 {
+		*p = append(*p, append(make([]byte, 0, pieceBytes+len(b)+bytes.MinRead), b...))
+	} else {
+		*p = append(*p, bytes.Clone(b))
+	}
+	return len(b), nil
 }

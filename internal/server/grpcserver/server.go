@@ -185,7 +185,9 @@ func (s *Server) start(c *Call) {
 
 func (s *Server) runWorker(c *Call) {
 	for c != nil {
-		c.run()
+		if c.run(); c.deep { // an idle worker would keep the stack, for which nobody is charged any more
+			return
+		}
 		if c = nil; s.idleWorkers.Add(1) <= idleWorkersMax {
 			c = <-s.work
 		}

@@ -219,13 +219,7 @@ func TestACopyWithoutATicketThatABalancerSendsAgainDoesNotContradictItsAnswer(t 
 		conn := connect(t, address)
 		kv := pb.NewKVClient(conn)
 		must(t, errorOf(kv.Put(t.Context(), &pb.PutRequest{Key: key})))
-		views, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
-		must(t, err)
-		must(t, views.SendMsg(wrapperspb.Bytes([]byte{extension.Version})))
-		encoded := new(wrapperspb.StringValue)
-		must(t, views.RecvMsg(encoded))
-		view, err := extension.DecodeView(encoded)
-		must(t, err)
+		view := readyView(t, conn)
 		ctx := metadata.AppendToOutgoingContext(requestid.Attach(t.Context(), requestid.ID{Nonce: [16]byte{1}, Since: 1}, false),
 			extension.AddresseeKey, extension.Addressee{Home: view.Identity, Member: view.Self}.String())
 		told, err := kv.Txn(ctx, createKey())
@@ -407,4 +401,25 @@ func TestAProxyServesMoreStreamsThanABalancerAllowsOnAConnection(t *testing.T) {
 			t.Fatal(r, err)
 		}
 	}
+}
+
+func TestAProxyTellsItsOwnClientsThatTheClusterHasNoVoters(t *testing.T) {
+	t.Parallel()
+	address := start(t, proxy.Config{Endpoints: []string{serveAltered(t, apitest.NewNode(t), func(c *etcdapi.Cluster) { c.Voterless = true })}})
+	if !readyView(t, connect(t, address)).Voterless {
+		t.Error("its view does not say so")
+	}
+}
+
+func readyView(t *testing.T, conn *grpc.ClientConn) (view *extension.View) {
+	views, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
+	must(t, err)
+	must(t, views.SendMsg(wrapperspb.Bytes([]byte{extension.Version})))
+	for view == nil || !view.Ready {
+		encoded := new(wrapperspb.StringValue)
+		must(t, views.RecvMsg(encoded))
+		view, err = extension.DecodeView(encoded)
+		must(t, err)
+	}
+	return view
 }

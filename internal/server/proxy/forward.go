@@ -192,6 +192,9 @@ func (m method) forwardStream(desc *grpc.StreamDesc, caller grpc.ServerStream) e
 func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, desc *grpc.StreamDesc, caller grpc.ServerStream) error {
 	out := m.memory.open(ctx)
 	defer out.close()
+	if frontend.IsGateways(ctx) {
+		out.wholeMax = m.frontend.JSONWholeMax()
+	}
 	node, err := m.cluster.NewStream(failover.WithOutlet(ctx, out), desc, m.path)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ type monitor struct {
 // A summary is what the proxy reports of the cluster to clients that follow it.
 type summary struct {
 	cluster, recovered, identity, epoch uint64
-	ready                               bool
+	ready, voterless                    bool
 	changed                             chan struct{} // is closed when the summary is replaced
 }
 
@@ -88,6 +88,9 @@ func (m *monitor) observeGate(gate *quota.Gate) {
 }
 
 func (m *monitor) observeCall(method string, began time.Time, err error) {
+	if _, waits := err.(quota.NoRoomError); waits { // it is made again
+		return
+	}
 	m.calls.WithLabelValues(method, status.Code(err).String()).Observe(time.Since(began).Seconds())
 	if requestid.IsStopped(err) {
 		m.refusals.Do(func() { m.logger.Warn("the cluster refuses writes", "error", status.Convert(err).Message()) })
@@ -145,7 +148,7 @@ func (m *monitor) summarize(nodes []failover.NodeState) {
 		if n.Usable {
 			next.cluster, next.recovered, next.identity = n.Cluster, n.Recovered, n.Identity
 			next.epoch = max(next.epoch, n.Epoch)
-			next.ready = next.ready || n.Ready
+			next.ready, next.voterless = next.ready || n.Ready, next.voterless || n.Voterless
 		}
 	}
 	if next != *old {
@@ -158,7 +161,7 @@ func (m *monitor) summarize(nodes []failover.NodeState) {
 // view shows the proxy as a node that is no member.
 func (m *monitor) view() (*extension.View, <-chan struct{}) {
 	s := m.summary.Load()
-	return &extension.View{Cluster: s.cluster, Recovered: s.recovered, Identity: s.identity, Epoch: s.epoch, Ready: s.ready}, s.changed
+	return &extension.View{Cluster: s.cluster, Recovered: s.recovered, Identity: s.identity, Epoch: s.epoch, Ready: s.ready, Voterless: s.voterless}, s.changed
 }
 
 func find(nodes []failover.NodeState, address string) (failover.NodeState, bool) {

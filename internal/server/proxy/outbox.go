@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/frontend"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -81,10 +83,11 @@ func (p *Proxy) endUnreadStreams() {
 
 // An outbox takes one stream's responses to its caller, and pays for all that the stream keeps.
 type outbox struct {
-	memory  *streamMemory
-	account *quota.Account
-	call    *grpcserver.Call
-	sender  sync.WaitGroup // of the goroutine that empties the queue, while there is one
+	memory   *streamMemory
+	account  *quota.Account
+	call     *grpcserver.Call
+	wholeMax int            // see frontend.JSONWholeMax; 0 unless the caller is the gateway
+	sender   sync.WaitGroup // of the goroutine that empties the queue, while there is one
 
 	// These three belong to whoever reads from the node.
 	lacked          shortfall
@@ -263,7 +266,7 @@ func (o *outbox) isEmpty() bool {
 
 // pass sends or queues a response of node's, and empties it. It returns when the next may be read.
 func (o *outbox) pass(node grpc.ClientStream, response proto.Message) error {
-	queued, err := o.put(response)
+	queued, err := o.putInPieces(response)
 	if fragment, ok := response.(interface{ GetFragment() bool }); ok && fragment.GetFragment() {
 		return err // the rest are at hand, and paid for
 	}
@@ -280,6 +283,26 @@ func (o *outbox) pass(node grpc.ClientStream, response proto.Message) error {
 		o.sender.Wait()
 	}
 	return err
+}
+
+// putInPieces is put, but splits the events that are too many for the JSON gateway to hold.
+func (o *outbox) putInPieces(response proto.Message) (queued int64, _ error) {
+	r, isWatch := response.(*pb.WatchResponse)
+	if !isWatch || o.wholeMax == 0 || r.Fragment || proto.Size(r) <= o.wholeMax {
+		return o.put(response)
+	}
+	for n, bytes := 0, 0; n+1 < len(r.Events); n++ {
+		if bytes += proto.Size(r.Events[n]); bytes >= frontend.JSONPieceBytes {
+			piece := &pb.WatchResponse{Header: r.Header, WatchId: r.WatchId, Events: r.Events[:n+1]}
+			piece.ProtoReflect().SetUnknown(extension.Continued)
+			if _, err := o.put(piece); err != nil {
+				return 0, err
+			}
+			clear(piece.Events)
+			r.Events, n, bytes = r.Events[n+1:], -1, 0
+		}
+	}
+	return o.put(r)
 }
 
 // put returns the cost of the queue.

@@ -20,8 +20,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/certs"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/server/frontend"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/profiles"
 )
 
@@ -90,6 +92,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	retrier.ConfirmCaller, retrier.Relays = p.frontend.ConfirmCaller, true
+	retrier.PayerOf = func(ctx context.Context) grpcclient.Payer { return grpcserver.CallOf(ctx) }
 	p.cluster, err = retrier.Open(config.Endpoints, failover.Scope{Cluster: cluster, Zone: config.API.Zone}, p.monitor, nodeCredentials, resume)
 	if err != nil {
 		return nil, fmt.Errorf("--endpoints: %w", err)
