@@ -17,6 +17,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,9 @@ import (
 
 // patience bounds a call whose context doesn't, well within an id's lifetime.
 const patience = 5 * time.Minute
+
+// senderBytesMax of a user's name fit in a call's metadata beside the token, which has the name too. An id leaves out a longer one.
+const senderBytesMax = 20 << 10
 
 var (
 	// ErrTooOld means that the cluster no longer remembers that far back.
@@ -136,7 +140,10 @@ func senderOf(config *clientv3.Config) func(context.Context) string {
 		certified.Store(nameIn(&config.TLS.Certificates[0]))
 	}
 	return func(ctx context.Context) string {
-		return cmp.Or(signedIn, failover.UserInToken(ctx), certified.Load().(string))
+		if name := cmp.Or(signedIn, failover.UserInToken(ctx), certified.Load().(string)); len(url.PathEscape(name)) <= senderBytesMax {
+			return name
+		}
+		return ""
 	}
 }
 

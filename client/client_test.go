@@ -325,3 +325,26 @@ func TestAClientThatIsMovedAwayFromAllItsNodesDoesNotTurnBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserWithTheLongestNameCanWrite(t *testing.T) {
+	node, name := apitest.NewNode(t), strings.Repeat("n", 32_000)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	root, ctx := dial(t, address), t.Context()
+	for _, user := range []string{name, "root"} {
+		_, added := root.UserAdd(ctx, user, "secret")
+		if _, granted := root.UserGrantRole(ctx, user, "root"); added != nil || granted != nil {
+			t.Fatal(added, granted)
+		}
+	}
+	if _, err := root.AuthEnable(ctx); err != nil {
+		t.Fatal(err)
+	}
+	c, err := client.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop(), Username: name, Password: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.Put(ctx, "key", ""); err != nil {
+		t.Errorf("%.200v", err)
+	}
+}

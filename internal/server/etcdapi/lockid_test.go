@@ -2,17 +2,20 @@ package etcdapi_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -127,5 +130,62 @@ func TestARepeatedLockKeepsItsPlaceThoughTheHistoryOfItsPutIsGone(t *testing.T) 
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
 	if err := failure(f.locks().Lock(repeatOf(t.Context(), 1), &v3lockpb.LockRequest{Name: []byte("l"), Lease: 1})); err != nil {
 		t.Error(err)
+	}
+}
+
+// A balancer gives one copy of a call to two nodes. The first wakes up when its caller has gone, and withdraws its put.
+func TestACopyThatComesTwiceIsNotToldThatItHoldsALockByTheOthersPut(t *testing.T) {
+	for _, order := range []string{"after the first has put", "while the first puts", "with an unknown outcome"} {
+		node := apitest.NewNode(t)
+		healthy := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})
+		r := healthy.lockRequest()
+		ctx := metadata.AppendToOutgoingContext(t.Context(), extension.PlaceIDKey, requestid.AsOwn(requestid.FormatID(requestID(1))))
+		if order == "with an unknown outcome" { // here it is the other that holds the lock, and this one that withdraws
+			var once sync.Once
+			f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(submitting context.Context, p store.Proposal) (store.Result, error) {
+				if p.Command.Kind == store.KindFence {
+					once.Do(func() { must(healthy.locks().Lock(ctx, r)) })
+				} else if p.Command.Txn.Success[0].GetRequestPut() != nil {
+					return store.Result{}, store.ErrUnknown
+				}
+				return node.Submit(submitting, p)
+			}}, etcdapi.Options{})
+			_, _ = f.locks().Lock(ctx, r)
+			if f.server.Stop(context.Background()); node.History.Current().Keys() != 1 {
+				t.Errorf("%s: the holder's key is gone", order)
+			}
+			continue
+		}
+		ahead := must(healthy.locks().Lock(t.Context(), healthy.lockRequest()))
+		first, giveUp := context.WithCancel(ctx)
+		wake := make(chan struct{})
+		paused := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(call context.Context) error {
+			if node.History.Current().Revision() > ahead.Header.Revision+1 {
+				<-wake
+				<-call.Done()
+				return call.Err()
+			}
+			return nil
+		}}, etcdapi.Options{})
+		firstPuts := sync.OnceFunc(func() {
+			paused.contend(first, r)
+			eventually(t, "the first waits", func() bool { return node.Watchers() > 2 })
+			must(healthy.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: ahead.Key}))
+		})
+		if order == "after the first has put" {
+			firstPuts()
+		}
+		second := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(submitting context.Context, p store.Proposal) (store.Result, error) {
+			firstPuts()
+			return node.Submit(submitting, p)
+		}}, etcdapi.Options{})
+		won, err := second.locks().Lock(ctx, r)
+		giveUp()
+		close(wake)
+		if paused.server.Stop(context.Background()); err == nil && node.History.Current().Get(won.Key) == nil {
+			t.Errorf("%s: it was told that it holds the lock, and its key is gone", order)
+		} else if err != nil && !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Errorf("%s: its sender would not call the copy off after %v", order, err)
+		}
 	}
 }

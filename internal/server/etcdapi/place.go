@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,6 +32,8 @@ import (
 //     since, or come and gone. That is the revision in its id, since a ping may end at a proxy or a balancer.
 //     For a call that brings no id, it is one that this node read before the caller answered a ping.
 //  2. A withdrawal has the revision of its put, and every later call puts the key again.
+//  3. A balancer may deliver one copy twice. Both then get the verdict on one put, so each marks its own, and only
+//     the one that has made the put may wait in that place, or withdraw it.
 
 const (
 	// withdrawTimeout is how long the answer to a call, or a node that stops, waits for a withdrawal.
@@ -61,7 +64,7 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 		// The write of a call without a request id outlasts it, so that there is no place that we don't know of.
 		writing := ctx
 		if !stays {
-			writing = withPlaceID(context.WithoutCancel(ctx), placeID, state.Revision())
+			writing, p.mark = withPlaceID(context.WithoutCancel(ctx), placeID, state.Revision()), store.NewMark()
 		}
 		id, _, _ := requestid.Attached(writing) // the write refuses a malformed one
 		caller, refusal := q.checkAccess(ctx, state, anyUser)
@@ -85,10 +88,14 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 				return err
 			}
 		}
-		done, err := kvService{Server: q.Server}.txnSince(writing, store.Put(&pb.PutRequest{Key: p.key, Value: value, Lease: p.lease}).Txn, since)
-		switch revision, applied := requestid.AppliedAt(err); {
-		case err == nil:
-			q.notePut(p, done.Header.Revision)
+		done, err := q.put(writing, p, value, since)
+		revision, applied := requestid.AppliedAt(err)
+		if err == nil {
+			revision, applied = done.Header.Revision, true
+		}
+		switch {
+		case applied && !stays && !q.history.Current().HasMark(id, p.mark):
+			return frontend.ErrUnknown // on which its sender calls it off, and sends another copy
 		case applied:
 			q.notePut(p, revision)
 			return nil
@@ -104,6 +111,25 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 		}
 		return err
 	}
+}
+
+// put writes p's key, with p's mark if it has one, unless the key has changed since a revision.
+func (q lockQueue) put(ctx context.Context, p *waiter, value []byte, since int64) (_ *pb.TxnResponse, err error) {
+	c := store.Put(&pb.PutRequest{Key: p.key, Value: value, Lease: p.lease})
+	c.Revision = since
+	w := &write{began: time.Now()}
+	if err = q.checkWritingTxn(ctx, &c, 1); err != nil {
+		return nil, err
+	}
+	if w.Proposal, err = proposal(ctx, c); err != nil {
+		return nil, err
+	}
+	var v store.Result
+	if err = q.allow(ctx, w); err == nil {
+		w.Digest = cmp.Or(p.mark, w.Digest)
+		v, err = q.carryOut(ctx, w)
+	}
+	return q.txnResponse(ctx, w, v, err)
 }
 
 // notePut takes the revision of p's put, which may have been made long ago, by another copy. A key that was created after it is another place.
@@ -160,6 +186,9 @@ func (q lockQueue) withdraw(p waiter) bool {
 		v, decided := q.insist(store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: p.pending, Repeat: true})
 		if v.AppliedAt() == 0 {
 			return decided && v.Refusal != store.TooOld
+		}
+		if !q.history.Current().HasMark(p.pending, p.mark) {
+			return false
 		}
 		q.notePut(&p, v.AppliedAt())
 	}

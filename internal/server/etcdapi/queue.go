@@ -55,6 +55,7 @@ type waiter struct {
 	lease   int64
 	created int64
 	put     int64           // the revision at which the call has put it, or 0
+	mark    store.Digest    // of its last put, unless the call has a request id
 	pending store.RequestID // of a put whose outcome is unknown
 }
 
