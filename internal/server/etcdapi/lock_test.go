@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -539,4 +540,15 @@ func TestAProclamationMovesTheKeyToTheLeaseThatItNames(t *testing.T) {
 	if land(); f.node.History.Current().Revision() != resigned {
 		t.Error("a late call has brought the key back")
 	}
+}
+
+func TestAWaiterCountsAsTwoStreams(t *testing.T) {
+	f := serve(t)
+	must(f.locks().Lock(t.Context(), f.lockRequest()))
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go f.locks().Lock(ctx, f.lockRequest())
+	eventually(t, "it waits, and is charged", func() bool { return f.node.Watchers() == 2 && f.server.Usage()[quota.Streams].Held == 2 })
+	giveUp()
+	eventually(t, "that is given back", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
 }

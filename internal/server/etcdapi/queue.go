@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/incoming"
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
@@ -66,6 +67,12 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 	if _, _, err := q.authorize(ctx, mayRead(q.keys.Start, q.keys.End)); err != nil {
 		return waiter{}, nil, err
 	}
+	// A caller that waits has a watch stream and a goroutine beside its call, and so takes the memory of two streams.
+	account := frontend.AccountOf(ctx)
+	if err := account.Take(quota.Streams, 1); err != nil {
+		return waiter{}, nil, frontend.LimitError(err)
+	}
+	defer account.Release(quota.Streams, 1)
 	if lease == 0 {
 		granted, err := leaseService{Server: q.Server}.LeaseGrant(withGrantID(ctx), &pb.LeaseGrantRequest{TTL: extension.QueueLeaseSeconds})
 		if err != nil {
