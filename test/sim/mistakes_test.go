@@ -357,7 +357,8 @@ var mistakes = []mistake{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 33, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
-	{name: "a chunk's name ignores what it omits", seed: 363, edits: []edit{
+	{name: "a chunk is put over one that omits other values", seed: 363, edits: []edit{
+		{"storage/archive/upload.go", "bucket.Condition{Absent: true}", "bucket.Condition{}"},
 		{"storage/archive/objname/names.go", "if c.Omitted != 0 {", "if false {"}}},
 	{name: "only the newest snapshot is searched for a value", story: "TestTheBucketHasEveryValueOfTheOldest", edits: []edit{
 		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},

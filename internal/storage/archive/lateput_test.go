@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -28,6 +29,40 @@ func (s *tardyStore) Put(ctx context.Context, name string, data []byte, cond buc
 	}
 	s.held = append(s.held, again)
 	return "", ErrFlaky
+}
+
+// Other blocks stand for another build's compressor.
+func TestPutsOfOneChunkByDifferentBuildsLeaveItAsItIsNamed(t *testing.T) {
+	for _, encrypted := range []bool{false, true} {
+		for _, story := range []string{"the other lands late", "the other lands first", "the other is damaged"} {
+			t.Run(fmt.Sprint(story, ", encrypted: ", encrypted), func(t *testing.T) {
+				l := NewLeader(t, Small, archive.Policy{})
+				if encrypted {
+					l = newEncryptedLeader(t)
+				}
+				l.Flush()
+				for range 20 {
+					l.Put(fmt.Sprint(len(l.Records)), 100)
+				}
+				store, o := &tardyStore{Bucket: l.Bucket}, l.Opts
+				o.BlockBytes = 1 << 20
+				other := archive.New(store, o).BuildChunk(l.Latest.Cluster, l.Latest.Epoch, l.Latest.Tip, l.Records[l.Latest.Tip.Index:])
+				name := objname.Chunk(other.Chunk())
+				if _, err := other.Put(l.Ctx); err == nil {
+					t.Fatal("the put was not held back")
+				}
+				if story != "the other lands late" {
+					store.held[0]()
+				}
+				if story == "the other is damaged" {
+					l.FlipByte(name, 30)
+				}
+				l.Flush()
+				store.held[0]()
+				l.WantSound()
+			})
+		}
+	}
 }
 
 func TestARetiredKeyReadsNoPutThatLandsLate(t *testing.T) {

@@ -3,10 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"runtime"
 
-	"github.com/cairn-kv/cairn/internal/base/version"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -20,7 +21,7 @@ type BuiltChunk struct {
 }
 
 // BuildChunk packs the records that follow after, of which there must be some. Of their large previous values it
-// stores those that are loaded, if the record StoresPrevious. Repeating it never gives other sections the same name.
+// stores those that are loaded, if the record StoresPrevious.
 func (a *Archive) BuildChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) *BuiltChunk {
 	b := a.newBuiltChunk()
 	b.footer = b.packer.packChunk(a.opts.Keys, cluster, epoch, after, records, a.opts.BlockBytes)
@@ -35,7 +36,8 @@ func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoc
 // Chunk returns what a head would say of b.
 func (b *BuiltChunk) Chunk() head.Chunk { return b.footer.chunks[0].Chunk }
 
-// Put makes one attempt to upload b, and must be the last use of it.
+// Put makes one attempt to upload b, and must be the last use of it. It never replaces a sound chunk, which a head may name by
+// now, and which another build may have laid out otherwise. It returns that one instead, since a name stands for its records.
 func (b *BuiltChunk) Put(ctx context.Context) (head.Chunk, error) {
 	a, c, object := b.archive, b.Chunk(), b.packer.object
 	if isGap(c) {
@@ -49,7 +51,9 @@ func (b *BuiltChunk) Put(ctx context.Context) (head.Chunk, error) {
 	}
 	b.retire()
 	defer a.NoteBuffer(int64(cap(object)))()
-	if err := a.put(ctx, objname.Chunk(c), object); err != nil {
+	if err := a.putObject(ctx, objname.Chunk(c), object, bucket.Condition{Absent: true}); errors.Is(err, bucket.ErrConditionFailed) {
+		return a.settleForExisting(ctx, c, object)
+	} else if err != nil {
 		return head.Chunk{}, err // that put could still be reading the object
 	}
 	if int64(cap(object)) <= a.opts.packerBytes() {
@@ -60,12 +64,32 @@ func (b *BuiltChunk) Put(ctx context.Context) (head.Chunk, error) {
 	return c, nil
 }
 
-// thisBuild has the processor's kind too, since compressors differ by that.
-var thisBuild = version.String() + " " + runtime.GOARCH
+// settleForExisting returns the chunk that has c's name, which is as a rule an earlier attempt's. Only a damaged one gives way to c's object.
+func (a *Archive) settleForExisting(ctx context.Context, c head.Chunk, object []byte) (head.Chunk, error) {
+	name := objname.Chunk(c)
+	var damaged []byte
+	for {
+		data, _, err := a.bucket.Get(ctx, name)
+		if err != nil {
+			return head.Chunk{}, fmt.Errorf("get %s: %w", name, asChanged(err))
+		}
+		switch there, err := describeObject(a.opts.Keys, name, data); {
+		case !errors.Is(err, codec.ErrCorrupt):
+			return there, err
+		case damaged == nil: // bytes can also go bad on the way
+			damaged = append([]byte{}, data...)
+		case bytes.Equal(damaged, data):
+			return c, a.put(ctx, name, object)
+		default:
+			return head.Chunk{}, errChanged
+		}
+	}
+}
 
-// ChunkRecipe names all that the bytes of a chunk depend on, beside its records. Processes that agree on it never give one name different sections.
+// ChunkRecipe names the format and the key of the chunks that this process makes. A leader can use only those that are like its own.
+// v0.5.0 puts chunks over each other, and so agrees on no such recipe.
 func (a *Archive) ChunkRecipe() string {
-	return fmt.Sprint(thisBuild, " ", a.opts.BlockBytes, " ", a.opts.Keys.Current())
+	return fmt.Sprint("format ", head.Format, ", key ", a.opts.Keys.Current())
 }
 
 // AdoptChunk makes one attempt to read the footer of a chunk that another node says it has put. It fails unless this bucket has just that chunk.

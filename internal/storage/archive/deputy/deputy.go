@@ -1,6 +1,6 @@
 // Package deputy lets a busy leader have its followers build and upload its chunks, which is over a quarter of its work.
 //
-// A follower that holds the same entries makes the same object under the same name, so a put of its that lands late is as
+// A chunk is put only if its name is free, so a follower's put that lands late is as
 // harmless as one of the leader's. The leader reads the footer from its own bucket before any head names the chunk.
 // If anything fails or is slow, the leader's next attempt is its own. See journal/1121-followers-upload-the-chunks.md.
 package deputy

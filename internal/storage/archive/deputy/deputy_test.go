@@ -23,6 +23,7 @@ type follower struct {
 	records    []entry.Record
 	behindFor  int // calls of Records
 	deposed    bool
+	recipe     string // in place of the leader's
 	whileBuilt func()
 	change     func(answer []byte) []byte
 }
@@ -42,6 +43,9 @@ func (f *follower) Build(epoch entry.Epoch, after entry.Position, records []entr
 }
 
 func (f *follower) call(ctx context.Context, question []byte) ([]byte, error) {
+	if f.recipe != "" {
+		question = bytes.Replace(question, []byte(f.Archive.ChunkRecipe()), []byte(f.recipe), 1)
+	}
 	return f.change(Answer(context.WithoutCancel(ctx), f, f.archive, question)), nil
 }
 
@@ -82,14 +86,14 @@ func TestAnOrderFailsUnlessTheLeadersBucketHasItsChunk(t *testing.T) {
 		want  string
 		puts  bool
 	}{
-		"another bucket":  {func(f *follower) { f.archive = f.CopyBucket().Archive }, "read the chunk", false},
-		"other blocks":    {func(f *follower) { f.archive = Reopen(f.archive, func(o *archive.Options) { o.BlockBytes = 12345 }) }, "are made by", false},
-		"behind":          {func(f *follower) { f.behindFor = 1000 }, "lacks the entries", false},
-		"another leader":  {func(f *follower) { f.deposed = true }, "not keeping up", false},
-		"a late takeover": {func(f *follower) { f.whileBuilt = func() { f.deposed = true } }, "not keeping up", false},
-		"a pause":         {func(f *follower) { f.whileBuilt = func() { time.Sleep(timeout) } }, "", false},
-		"fewer entries":   {func(f *follower) { f.records = f.records[:5] }, "another chunk", true},
-		"no answer":       {func(f *follower) { f.change = func([]byte) []byte { return nil } }, "JSON", true},
+		"another bucket":     {func(f *follower) { f.archive = f.CopyBucket().Archive }, "read the chunk", false},
+		"a leader of v0.5.0": {func(f *follower) { f.recipe = "v0.5.0 amd64 262144 0000000000000000" }, "are made by", false},
+		"behind":             {func(f *follower) { f.behindFor = 1000 }, "lacks the entries", false},
+		"another leader":     {func(f *follower) { f.deposed = true }, "not keeping up", false},
+		"a late takeover":    {func(f *follower) { f.whileBuilt = func() { f.deposed = true } }, "not keeping up", false},
+		"a pause":            {func(f *follower) { f.whileBuilt = func() { time.Sleep(timeout) } }, "", false},
+		"fewer entries":      {func(f *follower) { f.records = f.records[:5] }, "another chunk", true},
+		"no answer":          {func(f *follower) { f.change = func([]byte) []byte { return nil } }, "JSON", true},
 		"a wrong weight": {func(f *follower) {
 			f.change = func(b []byte) []byte { return bytes.Replace(b, []byte(`"weight":`), []byte(`"weight":1`), 1) }
 		}, "other entries", true},
