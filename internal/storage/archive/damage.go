@@ -39,9 +39,11 @@ func IsDamage(err error) bool { return errors.As(err, new(*DamageError)) }
 
 // damageSet sums up damage.
 type damageSet struct {
-	chunk, index entry.Index      // the last entry that a damaged one covers, or 0
-	chunkName    string           // of the damaged chunk that ends there
-	snapshots    []objname.Parsed // the latest to be reported. It is replaced and never changed
+	chunk, index entry.Index // the last entry that a damaged one covers, or 0
+	chunkName    string      // of the damaged chunk that ends there
+	// These have the latest to be reported. They are replaced and never changed.
+	snapshots []objname.Parsed
+	chunks    []string // some may have been put back since
 }
 
 // has reports whether s, or one of its layers, is known to be damaged.
@@ -66,6 +68,9 @@ func (h damageSet) within(s head.Snapshot) (_ head.Snapshot, found bool) {
 // damagedSnapshotsMax has room for all that a head can name, and as many that it has dropped.
 const damagedSnapshotsMax = 2 * layers.SnapshotsMax * (1 + head.LayersMax)
 
+// damagedChunksMax is far more than rot by chance. A listing shows the loss of many.
+const damagedChunksMax = 64
+
 // damageReports carry what readers found to the keeper.
 type damageReports struct {
 	mu         sync.Mutex // guards the rest
@@ -84,6 +89,9 @@ func (a *Archive) ReportDamage(object string) {
 	case strings.HasPrefix(object, objname.ChunksPrefix):
 		if l.Last > h.chunk {
 			h.chunk, h.chunkName = l.Last, object
+		}
+		if !slices.Contains(h.chunks, object) {
+			h.chunks = slices.Concat(h.chunks[max(0, len(h.chunks)-damagedChunksMax):], []string{object})
 		}
 		if _, known := a.damage.lostChunks[object]; !known && len(a.damage.lostChunks) < lostChunksMax {
 			a.damage.lostChunks[object] = true

@@ -96,3 +96,10 @@ func (a *Archive) PackFlat(cluster uint64, epoch entry.Epoch, after entry.Positi
 	return c, p.object
 }
 func (k *Maintainer) ListAgain() { k.listed = false }
+
+// ReachRevision is RestoreAt for a manifest that the head may no longer have.
+func (a *Archive) ReachRevision(ctx context.Context, m head.Manifest, revision int64) (*store.State, error) {
+	r := restorer{Archive: a, stop: RestorePoint{Revision: revision}}
+	err := r.reach(ctx, m)
+	return r.state, err
+}

@@ -123,7 +123,7 @@ type chore func(context.Context) error
 
 // upkeep is the chores that go on even while a delete hangs.
 func (k *Maintainer) upkeep(ctx context.Context) error {
-	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.takeOutline, k.dropDamagedSnapshots, k.compact, k.raiseFloor)
+	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.takeOutline, k.dropSnapshots, k.compact, k.raiseFloor)
 }
 
 // each does the chores in turn. One's trouble must not starve the rest, some of which are its cure.

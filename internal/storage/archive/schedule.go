@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive/layers"
 )
 
 // This file has the maintainer take snapshots, and paces them. What is due, and what it builds on, is in due.go.
@@ -44,6 +43,10 @@ type snapshotState struct {
 	snapshotAt time.Time // not before, while the flush is behind
 	retryAt    time.Time // not before, since a snapshot was given up
 	retryPause time.Duration
+
+	// Damage has kept each of so many snapshots from being dropped. Unless more come, the next try is not before dropAt.
+	undroppable int
+	dropAt      time.Time
 
 	sinceSnapshot tally
 }
@@ -108,7 +111,7 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	k.caughtUp, k.retryPause = true, 0
 	// One at the same position is there only if it is damaged.
 	kept := slices.DeleteFunc(slices.Clone(h.Snapshots), func(old head.Snapshot) bool { return old.At == s.At })
-	change := head.Amendment{Needs: s.At.Index, Snapshots: layers.Thin(append(kept, s)), Draft: new(head.Draft)}
+	change := head.Amendment{Needs: s.At.Index, Snapshots: append(kept, s), Draft: new(head.Draft)}
 	if h.Salvage.Partial && h.Salvage.At.Index <= s.At.Index {
 		change.Salvage = new(head.Snapshot)
 	}
@@ -218,20 +221,6 @@ func (k *Maintainer) writeBesideFolding(ctx context.Context, write func(context.
 		return false, errors.Join(err, fmt.Errorf("fold beside a snapshot: %v", foldErr))
 	}
 	return done, err
-}
-
-// dropDamagedSnapshots takes them out of the head once a sound one follows, so that no leader raises
-// the floor to one, and deletes the way around it. The one at the floor goes only as that rises.
-func (k *Maintainer) dropDamagedSnapshots(ctx context.Context) error {
-	m, found := k.holder.Head().Manifest, k.archive.knownHarm()
-	if len(m.Snapshots) == 0 || found.has(m.Snapshots[len(m.Snapshots)-1]) {
-		return nil
-	}
-	kept := slices.DeleteFunc(slices.Clone(m.Snapshots), func(s head.Snapshot) bool { return s.At != m.Floor && found.has(s) })
-	if len(kept) == len(m.Snapshots) {
-		return nil
-	}
-	return k.amend(ctx, head.Amendment{Snapshots: kept})
 }
 
 func (k *Maintainer) endSnapshot() {

@@ -7,6 +7,8 @@
 package layers
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	// SnapshotsMax bounds those that the head names.
+	// SnapshotsMax bounds those that the head names, but for any that damage makes it keep.
 	SnapshotsMax = 8
 	// AgeMax is how long a line lasts. A value that has been deleted must leave the bucket in the end, though its
 	// neighbours never change. And a layer that has rotted unseen is then replaced as soon as the checks would have read it.
@@ -90,23 +92,27 @@ func Holding(chain []head.Snapshot, revision int64) int {
 	return sort.Search(len(chain), func(i int) bool { return revision <= chain[i].At.Revision })
 }
 
-// Thin shortens a list that is too long, where that leaves the smallest gap. The oldest is the base of the history and the two
-// newest are what a new node needs. The rest shorten a restore to a past moment, and are the steps by which the floor rises, so
-// they serve best evenly spread. Where the lines take turns two go together, so that neighbours still share no object.
-func Thin(snapshots []head.Snapshot) []head.Snapshot {
-	if len(snapshots) <= SnapshotsMax {
-		return snapshots
-	}
-	gap := func(before, after int) int64 { return snapshots[after].Wall - snapshots[before].Wall }
-	bestBefore, bestAfter := 0, 0
+// Thinnings returns the ways to shorten a list, best first. Each drops the snapshots between two places in it.
+//
+// The oldest is the base of the history and the two newest are what a new node needs. The rest shorten a restore to a past moment, and are the steps
+// by which the floor rises, so the best way leaves the smallest gap. Where the lines take turns two go together, so that neighbours still share no object.
+func Thinnings(snapshots []head.Snapshot) (all []Thinning) {
 	for before := 0; before < len(snapshots)-3; before++ {
 		after := before + 2
-		if snapshots[before].Shares(snapshots[after]) && after < len(snapshots)-2 {
+		if snapshots[before].Shares(snapshots[after]) && after < len(snapshots)-2 && !snapshots[before].Shares(snapshots[after+1]) {
 			after++
 		}
-		if !snapshots[before].Shares(snapshots[after]) && (bestAfter == 0 || gap(before, after) < gap(bestBefore, bestAfter)) {
-			bestBefore, bestAfter = before, after
-		}
+		all = append(all, Thinning{before, after})
 	}
-	return slices.Delete(snapshots, bestBefore+1, max(bestAfter, bestBefore+2))
+	cost := func(t Thinning) int64 {
+		if snapshots[t.Before].Shares(snapshots[t.After]) {
+			return math.MaxInt64
+		}
+		return snapshots[t.After].Wall - snapshots[t.Before].Wall
+	}
+	slices.SortStableFunc(all, func(x, y Thinning) int { return cmp.Compare(cost(x), cost(y)) })
+	return all
 }
+
+// A Thinning has the places of the two snapshots that become neighbours.
+type Thinning struct{ Before, After int }

@@ -124,7 +124,10 @@ func TestThinningKeepsTheEndsAndLeavesNoNeighboursThatShare(t *testing.T) {
 				s.Layers[0] = base.Chain()[0].AsLayer()
 			}
 			before := append(slices.Clone(kept), s)
-			kept = Thin(slices.Clone(before))
+			if kept = slices.Clone(before); len(kept) > SnapshotsMax {
+				best := Thinnings(kept)[0]
+				kept = slices.Delete(kept, best.Before+1, best.After)
+			}
 			if n := len(kept); n > SnapshotsMax || n < min(len(before), SnapshotsMax-1) || kept[0] != before[0] || !slices.Equal(kept[max(n-2, 0):], before[max(len(before)-2, 0):]) {
 				t.Fatalf("of %v it keeps %v", before, kept)
 			}
