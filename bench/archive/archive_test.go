@@ -179,7 +179,9 @@ func (w *writer) publish() {
 
 func (w *writer) Head() head.Head                      { return w.head.Head }
 func (w *writer) State() *store.State                  { return w.state }
-func (w *writer) Compact(context.Context, int64) error { return nil }
+func (w *writer) Submit(context.Context, store.Proposal) (store.Result, error) {
+	return store.Result{}, nil
+}
 
 func (w *writer) Amend(_ context.Context, a head.Amendment) error {
 	w.head.Manifest = w.head.Amend(a)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -91,10 +90,7 @@ func (h *holder) Amend(ctx context.Context, a head.Amendment) error {
 	}
 }
 
-func (h *holder) Compact(ctx context.Context, revision int64) error {
-	verdict, err := h.m.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}, Caller: auth.Node})
-	if verdict.Refusal == store.Compacted {
-		return nil // a client got there first
-	}
-	return errors.Join(err, verdict.Err())
+func (h *holder) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
+	p.Caller = auth.Node
+	return h.m.Submit(ctx, p)
 }

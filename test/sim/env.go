@@ -269,14 +269,13 @@ func (h *holder) Amend(_ context.Context, a head.Amendment) error {
 	return result
 }
 
-func (h *holder) Compact(_ context.Context, revision int64) error {
-	result := context.Canceled
+func (h *holder) Submit(_ context.Context, p store.Proposal) (verdict store.Result, result error) {
+	result = context.Canceled
 	h.p.await(func(wake func()) {
-		compact := replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
-		h.p.submit(compact, requestTimeout, func(v store.Result, err error) {
-			result = errors.Join(err, v.Err())
+		h.p.submit(replica.NewWrite(p), requestTimeout, func(v store.Result, err error) {
+			verdict, result = v, err
 			wake()
 		})
 	})
-	return result
+	return verdict, result
 }

@@ -199,6 +199,8 @@ type Amendment struct {
 	Floor entry.Position
 	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
 	Prelude Prelude
+	// DropPrelude leaves the manifest without one.
+	DropPrelude bool
 	// Encryption replaces the list.
 	Encryption []KeyID
 }
@@ -228,6 +230,9 @@ func (m Manifest) Amend(a Amendment) Manifest {
 	}
 	if a.Floor.Index > m.Floor.Index {
 		m.Floor, m.Prelude = a.Floor, a.Prelude
+	}
+	if a.DropPrelude {
+		m.Prelude = Prelude{}
 	}
 	if m.Index.Last.Index <= m.Floor.Index {
 		m.Index = Index{}

@@ -22,6 +22,7 @@ type ageState struct {
 	// makes no entries, so the time since then is added.
 	clock  int64
 	seenAt time.Time
+	began  int64                          // the Wall of the cluster's first chunk, once that has been looked up
 	stamps *lru[entry.Index, entry.Stamp] // of the end of the chunk that holds an entry; zero for a damaged one
 }
 

@@ -18,18 +18,28 @@ const reweighShare = 16
 func (k *Maintainer) snapshotDue(ctx context.Context, h head.Head, state *store.State) (bool, error) {
 	m := h.Manifest
 	newest, found := m.NewestSnapshot(), k.archive.knownHarm()
-	switch at, last := state.Position().Index, newest.At.Index; {
+	at, last := state.Position().Index, newest.At.Index
+	switch {
 	case at < last:
 		return false, nil
 	case m.Salvage.Partial, found.has(newest), last < found.chunk && found.chunk <= at:
 		return true, nil // a new node would trip over the damage
-	case at == last:
-		return false, nil
-	case found.leavesOneCopy(m):
+	case found.leavesOneCopy(m) && at > last:
 		return true, nil
 	}
+	stale, err := k.lineIsStale(ctx, m)
+	if err != nil && !IsDamage(err) {
+		return false, err
+	}
+	if found.leavesOneCopy(m) || stale && (k.room == nil || k.room().FitsSnapshot) {
+		err := k.makeEntry(ctx)
+		return err == nil && k.holder.State().Position().Index > last, err
+	}
+	if at == last {
+		return false, nil
+	}
 	t := &k.sinceSnapshot
-	err := t.update(ctx, k.archive, m, newest.At.Index, state)
+	err = t.update(ctx, k.archive, m, newest.At.Index, state)
 	due := IsDamage(err) || k.rules().SnapshotDue(k.describe(m, state), t.Since, func() int64 {
 		if layers.Affords(t.Since, t.cost) && t.Weight >= t.reweighAt {
 			t.cost, t.reweighAt = state.Bytes()-k.inheritance(h, state).Inherited, t.Weight+t.Weight/reweighShare
@@ -57,10 +67,13 @@ func (k *Maintainer) describe(m head.Manifest, state *store.State) layers.Store 
 	return layers.Store{Weight: m.NewestSnapshot().Weight, Keys: state.Keys(), Outlined: outlined}
 }
 
-// leavesOneCopy reports whether m's sound snapshots all share an object, though it has several.
+// leavesOneCopy reports whether m's sound snapshots all share an object, though it has several, or damage has left it one.
 // That follows damage to one line, or a recovery. The floor cannot rise until the other line has been begun again.
 func (h damageSet) leavesOneCopy(m head.Manifest) bool {
 	sound := slices.DeleteFunc(slices.Clone(m.Snapshots), h.has)
+	if len(sound) == 1 { // the chunks before it are the other copy, if it is the first
+		return len(m.Snapshots) > 1 || h.chunk > m.Floor.Index
+	}
 	return len(sound) > 1 && !layers.HaveTwoCopies(sound)
 }
 

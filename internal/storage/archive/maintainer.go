@@ -26,8 +26,8 @@ type Holder interface {
 	// Amend returns once a head that includes the amendment has landed. An error
 	// means that it was deposed, or that ctx ended.
 	Amend(context.Context, head.Amendment) error
-	// Compact commits a compaction, as a client would.
-	Compact(ctx context.Context, revision int64) error
+	// Submit commits a proposal, as the node itself.
+	Submit(context.Context, store.Proposal) (store.Result, error)
 }
 
 // The durations of a Policy for an operator who has no opinion.
@@ -123,7 +123,7 @@ type chore func(context.Context) error
 
 // upkeep is the chores that go on even while a delete hangs.
 func (k *Maintainer) upkeep(ctx context.Context) error {
-	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.takeOutline, k.dropSnapshots, k.compact, k.raiseFloor)
+	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.takeOutline, k.dropSnapshots, k.compact, k.raiseFloor, k.dropPrelude)
 }
 
 // each does the chores in turn. One's trouble must not starve the rest, some of which are its cure.

@@ -37,7 +37,8 @@ func (k *Maintainer) compact(ctx context.Context) error {
 	}
 	if older > 0 {
 		revision := min(chunks[older-1].Last.Revision, state.Revision())
-		if err := k.holder.Compact(ctx, revision); err != nil && !errors.Is(err, store.Compacted) {
+		verdict, err := k.holder.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
+		if err = errors.Join(err, verdict.Err()); err != nil && verdict.Refusal != store.Compacted { // or a client got there first
 			return fmt.Errorf("compact to revision %d: %w", revision, err)
 		}
 	}

@@ -70,14 +70,14 @@ func scattered(t *testing.T, have ...string) (l *Leader, processes []*forgetter)
 func TestNodesThatHaveEveryValueBetweenThemTakeASnapshot(t *testing.T) {
 	l, processes := scattered(t, "a", "b", "c")
 	for turn := range 6 {
-		if processes[turn%3].lead(); l.Latest.Salvage.Partial != (turn == 3 || turn == 4) || len(l.Latest.Snapshots) != turn/5 {
+		if processes[turn%3].lead(); l.Latest.Salvage.Partial != (turn == 3 || turn == 4) || len(l.Latest.Snapshots) != 2*(turn/5) {
 			t.Fatalf("after turn %d the head is %+v", turn, l.Latest.Manifest)
 		}
 	}
-	alone := head.Manifest{Floor: l.Latest.Snapshots[0].At, Tip: l.Latest.Snapshots[0].At, Snapshots: l.Latest.Snapshots}
+	alone := head.Manifest{Floor: l.Latest.Snapshots[0].At, Tip: l.Latest.Snapshots[0].At, Snapshots: l.Latest.Snapshots[:1]}
 	Must(l.ReadValues(l.Reader(), alone, AllKeys(l.State())))
 	l.WantRestorable(nil)
-	if !slices.Equal(l.Names(objname.SnapshotsPrefix), slices.Sorted(slices.Values(objname.SnapshotObjects(l.Latest.Snapshots[0])))) {
+	if !slices.Equal(l.Names(objname.SnapshotsPrefix), slices.Sorted(slices.Values(slices.Concat(objname.SnapshotObjects(l.Latest.Snapshots[0]), objname.SnapshotObjects(l.Latest.Snapshots[1]))))) {
 		t.Errorf("the bucket still has %v", l.Names(objname.SnapshotsPrefix))
 	}
 }

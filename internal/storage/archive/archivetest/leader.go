@@ -238,6 +238,11 @@ func (l *Leader) Amend(_ context.Context, a head.Amendment) error {
 	return l.FailAmend
 }
 
+func (l *Leader) Submit(_ context.Context, p store.Proposal) (store.Result, error) {
+	l.Do(p.Command)
+	return store.Result{}, nil
+}
+
 func (l *Leader) Compact(_ context.Context, revision int64) error {
 	l.Do(store.Command{Kind: store.KindCompact, Revision: revision})
 	return nil
