@@ -177,8 +177,8 @@ func (w *writer) publish() {
 	}
 }
 
-func (w *writer) Head() head.Head                      { return w.head.Head }
-func (w *writer) State() *store.State                  { return w.state }
+func (w *writer) Head() head.Head     { return w.head.Head }
+func (w *writer) State() *store.State { return w.state }
 func (w *writer) Submit(context.Context, store.Proposal) (store.Result, error) {
 	return store.Result{}, nil
 }
