@@ -38,7 +38,9 @@ func (m *member) updateMaintainer() {
 	}
 	var ctx context.Context
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
-	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
+	policy := m.Policy
+	policy.FlushInterval = m.Protocol.FlushInterval
+	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, policy)
 	if m.Protocol.Lock.HasBucket {
 		k.FitIn(m.ownRoom)
 	}

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -67,5 +68,22 @@ func TestASnapshotLeavesTheLinkToAFlushThatIsBehindButIsNotStarved(t *testing.T)
 	}
 	if got := stepsWithPuts(3*time.Second, true); got != 3 {
 		t.Errorf("the snapshot took %d steps of 3 once the flush had caught up", got)
+	}
+}
+
+func TestASnapshotKeepsItsPaceUnderALongFlushInterval(t *testing.T) {
+	const interval = 15
+	l := NewLeader(t, Options{BlockBytes: 100, PartBytes: 10}, Policy{SnapshotBytes: 1, FlushInterval: interval * time.Second})
+	for i := range 40 * PartsInFlight {
+		l.Put(fmt.Sprint(i), 20)
+	}
+	for second := 0; len(l.Latest.Snapshots) == 0; second++ {
+		if l.Now = l.Now.Add(time.Second); second%interval == 0 {
+			l.Flush()
+		}
+		l.Write()
+		if err := l.Keeper.Step(l.Ctx); err != nil || second > 120 {
+			t.Fatalf("there is no snapshot after %d s: %v", second, err)
+		}
 	}
 }

@@ -54,6 +54,8 @@ type Policy struct {
 	SnapshotChunks int
 	// OutlineEntries is the least that an outline between snapshots waits for. A large one waits for more.
 	OutlineEntries int
+	// FlushInterval is how long the holder lets an entry wait for the bucket.
+	FlushInterval time.Duration
 	// IndexChunks is how many chunks the head names before they move to an index.
 	IndexChunks int
 }

@@ -21,8 +21,8 @@ const (
 	// makes up for sharesMax of them.
 	snapshotSteps = 256
 	sharesMax     = 4
-	// The flush is behind when an entry takes longer than flushLagMax to reach the
-	// bucket, several times what it should. A snapshot then takes a step only once
+	// The flush is behind when an entry takes flushLagMax longer than the FlushInterval to reach the
+	// bucket, which is several uploads' time. A snapshot then takes a step only once
 	// in snapshotRest, and leaves the link to the chunks.
 	flushLagMax  = 10 * time.Second
 	snapshotRest = time.Minute
@@ -54,7 +54,7 @@ type snapshotState struct {
 // takeSnapshot starts one if it is due, and writes the next share of it.
 func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	h, now := k.holder.Head(), k.archive.opts.Now
-	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now())
+	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now(), k.policy.FlushInterval+flushLagMax)
 	if k.archive.spillSpans() > 2*flushLagMax {
 		// It could be named only after the whole backlog, and no chunk would be folded out of the head meanwhile.
 		k.endSnapshot()
@@ -237,8 +237,8 @@ type flushLag struct {
 	behind bool
 }
 
-func (f *flushLag) note(flushed, committed entry.Index, now time.Time) {
-	late := f.index > 0 && now.Sub(f.since) > flushLagMax
+func (f *flushLag) note(flushed, committed entry.Index, now time.Time, lagMax time.Duration) {
+	late := f.index > 0 && now.Sub(f.since) > lagMax
 	if flushed < f.index {
 		f.behind = f.behind || late
 		return
