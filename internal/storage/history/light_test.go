@@ -160,12 +160,12 @@ func TestALightNodeLosesNoLiveValueOfACacheWhileThatIsInherited(t *testing.T) {
 		for range 20 { // ten times the bound, and nearly all of it garbage
 			p.write(10, 50<<10, func(int) bool { return true })
 		}
-		time.Sleep(time.Hour)
+		time.Sleep(2 * time.Minute)
 		if fetched, stats := p.load(t, p.other.History.Current(), 10, 99), p.other.History.ValueStats(); fetched > 0 || stats.Values > 200 {
 			t.Errorf("it lacked %d values, or has kept its garbage: %+v", fetched, stats)
 		}
 		p.other.Inherited.Store(false)
-		if time.Sleep(time.Minute); p.other.History.ValueStats().Values > bound/(50<<10) {
+		if time.Sleep(10 * time.Second); p.other.History.ValueStats().Values > bound/(50<<10) {
 			t.Errorf("it is still over its bound: %+v", p.other.History.ValueStats())
 		}
 	})
