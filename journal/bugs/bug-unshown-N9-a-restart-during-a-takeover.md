@@ -30,3 +30,6 @@ test/model/caretaker already let a new process count for a voter that has ended.
 The rest is `TestATakeoverEndsThoughAVotersMachineRestartsRightAfterItsSeal`, which is marked.
 
 **Cost.** None on any other path.
+
+**Two planted mistakes then went uncaught.** The story of the early dismissal killed its voter, which now answers for itself, so it has gained a loss of power beside the kill.
+"A log is trimmed before its entries are spilled" had been caught by one story only through a panic at one moment, which the new draws missed. It is now left to the seeds, of which five in the first 70 catch it.

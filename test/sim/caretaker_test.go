@@ -336,25 +336,27 @@ func TestAWinnerThatWasSealedOutDismissesNobody(t *testing.T) {
 func TestATakeoverEndsThoughAVoterRestartsWhileTheBucketHoldsItUp(t *testing.T) {
 	t.Parallel()
 	for name, held := range map[string]weather{"the bid": {refusesPuts: true}, "the announcement": {refusesLists: true}} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, usualPlan(3, 3), func(w *world) {
-				old := w.holder()
-				rest := w.others(old)
-				setWeather(held, rest...)
-				old.kill()
-				w.runFor(4 * second)
-				other := rest[0]
-				if other == w.holder() || other.process.permit.HeadEpoch != 0 {
-					other = rest[1]
-				}
-				other.kill()
-				other.weather = weather{}
-				other.start()
-				w.runFor(second)
-				w.clearWeather()
-				w.awaitService(w.config.Lease, rest...)
-				old.start()
+		for how, end := range map[string]func(*node){"killed": (*node).kill, "without power": (*node).losePower} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				tell(t, usualPlan(3, 3), func(w *world) {
+					old := w.holder()
+					rest := w.others(old)
+					setWeather(held, rest...)
+					old.kill()
+					w.runFor(4 * second)
+					other := rest[0]
+					if other == w.holder() || other.process.permit.HeadEpoch != 0 {
+						other = rest[1]
+					}
+					end(other)
+					other.weather = weather{}
+					other.start()
+					w.runFor(second)
+					w.clearWeather()
+					w.awaitService(w.config.Lease, rest...)
+					old.start()
+				})
 			})
-		})
+		}
 	}
 }

@@ -47,7 +47,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/voters.go", " || len(l.spill.chunks) > 0", ""}}},
 	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{
 		{"replication/protocol/closing.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
-	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{
+	{name: "a log is trimmed before its entries are spilled", seed: 17, edits: []edit{
 		{"replication/protocol/protocol.go", "min(m.storedTip().Index, m.settled)", "min(max(m.storedTip().Index, m.spill.through), m.settled)"}}},
 	{name: "a spilled chunk is not synced", seed: 119, edits: []edit{
 		{"storage/archive/spill.go", "err := f.Sync()", "err := error(nil)"}}},
