@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -152,4 +153,27 @@ func TestALogKeepsItsEarlierVersionUntilItIsGivenANewEntry(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A child that an embedding program is starting has a copy of every descriptor.
+func TestADirectoryIsUnlockedThoughACopyOfItsLockIsStillOpen(t *testing.T) {
+	dir := t.TempDir()
+	lock, err := OS.Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range []*os.File{lock.(osLock).File, lock.(osLock).folder} {
+		copied, err := syscall.Dup(int(f.Fd()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer syscall.Close(copied)
+	}
+	if err = lock.Close(); err == nil {
+		lock, err = OS.Lock(dir)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
 }
