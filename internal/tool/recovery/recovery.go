@@ -91,6 +91,9 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	if err := p.roll.await(ctx, a, cluster); err != nil {
 		return nil, err
 	}
+	if err := p.roll.checkRelease(v.Earlier, o.GiveUp); err != nil {
+		return nil, err
+	}
 	if err := p.findHistory(ctx, o); err != nil {
 		return nil, err
 	}

@@ -63,6 +63,7 @@ func (r *ruin) write(uploaded bool) {
 func (r *ruin) takeOver() { r.mark.Epoch, r.mark.Counter = r.mark.Epoch+1, r.mark.Counter+1 }
 
 func (r *ruin) record(name string, n head.Node) {
+	n.FlushInterval = time.Second
 	n.Name, n.Seen = name, r.mark
 	r.must(r.archive.PutNode(r.Context(), n))
 }

@@ -242,6 +242,19 @@ func (r *roll) checkGivenUp(named []string) error {
 	return nil
 }
 
+// checkRelease fails if a node runs v0.4.0 or earlier, which could not read the new head. Only such a node's record has no flush interval.
+// earlier says that such a release has stored the head.
+func (r *roll) checkRelease(earlier bool, givenUp []string) error {
+	for _, n := range r.records {
+		waits := n.Halted || earlier && slices.ContainsFunc(r.logs, func(l head.SavedLog) bool { return l.Node == n.Name && r.sealedThisHead(l) })
+		if waits && n.FlushInterval == 0 && !n.Left && !slices.Contains(givenUp, n.Name) {
+			return fmt.Errorf("%s runs an earlier release, which cannot read a head that this one writes, so nothing was changed. "+
+				"Run that release's `cairn recover`. Or, to upgrade now, restart the nodes with this binary first, and give up any that does not start", n.Name)
+		}
+	}
+	return nil
+}
+
 // checkUnchanged returns ErrStale if a node has saved a log since r was read, or an unheard one has started.
 func (r *roll) checkUnchanged(ctx context.Context, a *archive.Archive, cluster uint64) error {
 	now := *r

@@ -170,7 +170,7 @@ func TestARebuildWaitsForTheRecordOfANodeThatLaggedAndHasJustSavedItsLog(t *test
 		r.write(true)
 		r.record("lagging", head.Node{Halted: true})
 		r.saveLog("lagging")
-		record = head.Node{Member: head.Member{Name: "lagging"}, Seen: r.mark, Halted: true, Saved: r.mark.Tip}
+		record = head.Node{Member: head.Member{Name: "lagging"}, Seen: r.mark, Halted: true, Saved: r.mark.Tip, FlushInterval: time.Second}
 		r.write(true)
 		r.haltBoth()
 	}}, func(r *ruin) {
@@ -179,4 +179,26 @@ func TestARebuildWaitsForTheRecordOfANodeThatLaggedAndHasJustSavedItsLog(t *test
 		_, err := r.survey(Options{})
 		r.must(errors.Join(err, <-put))
 	})
+}
+
+func TestARecoveryWritesNoHeadThatARunningNodeCouldNotRead(t *testing.T) {
+	h := &head.Head{Counter: 3, Epoch: 1}
+	for name, c := range map[string]struct {
+		node            head.Node
+		sealed, refused bool
+		givenUp         []string
+	}{
+		"it waits for voters":      {sealed: true, refused: true},
+		"it has halted":            {node: head.Node{Halted: true}, refused: true},
+		"it has been upgraded":     {node: head.Node{FlushInterval: time.Second}, sealed: true},
+		"it has left":              {node: head.Node{Left: true}, sealed: true},
+		"it has not been heard":    {},
+		"it has halted, and ended": {node: head.Node{Halted: true}, givenUp: []string{"a"}},
+	} {
+		c.node.Name = "a"
+		r := roll{head: h, records: []head.Node{c.node}, logs: []head.SavedLog{{Node: "a", Seen: h.Mark(), Sealed: c.sealed}}}
+		if err := r.checkRelease(true, c.givenUp); (err != nil) != c.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
 }

@@ -29,6 +29,9 @@ func (p *Plan) String() string {
 	if len(p.roll.logs) > 0 {
 		s.WriteString("The saved logs stay under logs/. They hold keys and values, so delete them once you are content.\n")
 	}
+	if p.head.Earlier {
+		s.WriteString("This converts the bucket, which the release that wrote it then refuses. Every node must be started with this one.\n")
+	}
 	s.WriteString("The revision jumps far ahead and all history is compacted: watchers must list again.\n")
 	return s.String()
 }
