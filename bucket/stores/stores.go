@@ -4,6 +4,7 @@ package stores
 import (
 	"context"
 	"errors"
+	neturl "net/url"
 	"strings"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -34,4 +35,17 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 		return file.Open(ctx, url)
 	}
 	return nil, errors.New("bucket URL: want " + Forms)
+}
+
+// Pinned returns url, from which Open has made b, with the endpoint that the environment may have supplied. An Azure URL stays as it is.
+func Pinned(url string, b bucket.Bucket) string {
+	u, err := neturl.Parse(url)
+	remote, ok := b.(interface{ Server() string })
+	if err != nil || !ok || u.Scheme == "azblob" || remote.Server() == "" {
+		return url
+	}
+	query := u.Query()
+	query.Set("endpoint", remote.Server())
+	u.RawQuery = query.Encode()
+	return u.String()
 }

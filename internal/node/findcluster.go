@@ -39,6 +39,7 @@ func (p *deps) findCluster(ctx context.Context, marks []head.Mark, mayMake bool)
 			return v, err
 		}
 	}
+	p.noteAddress()
 	if probed && p.identity != 0 {
 		return v, nil
 	}

@@ -56,11 +56,11 @@ func (r *reach) Endpoint() string { return bucket.Endpoint(r.Bucket) }
 
 // admit is identity.Admit for a node whose disk has those marks.
 func (p *deps) admit(ctx context.Context, before *head.Head, marks []head.Mark) (uint64, error) {
-	var name string
+	var disk identity.Disk
 	if slices.ContainsFunc(marks, func(k head.Mark) bool { return k.Cluster == before.Cluster }) {
-		name = p.Name
+		disk = identity.Disk{Node: p.Name, RanElsewhere: func() bool { return p.ranInAnotherStore(ctx, before.Cluster) }}
 	}
-	return identity.Admit(ctx, p.archive, before, name, p.greet)
+	return identity.Admit(ctx, p.archive, before, disk, p.greet)
 }
 
 // greet is an identity.Greeting. A node of any release answers a call only once it has read the caller's key in its own bucket.

@@ -27,6 +27,8 @@ type storeClock struct {
 
 	puts      atomic.Int64 // of the record, that are under way
 	lastEnded atomic.Int64 // when one last did
+
+	headKnown atomic.Int64 // a moment by which the newest head had been stored: see putagain.go
 }
 
 // A clockReading says that the store's clock showed that Unix time at some moment between from and to.
@@ -69,6 +71,12 @@ func (c *storeClock) isDue(at protocol.MonoTime) bool {
 		interval /= 20
 	}
 	return last == nil || at >= last.to+interval
+}
+
+// isLater reports whether a time that the store gave is surely after that moment.
+func (c *storeClock) isLater(given time.Time, moment protocol.MonoTime) bool {
+	r := c.reading.Load()
+	return r != nil && time.Duration(given.UnixNano()) > r.showed+moment-r.from+storeClockGrain
 }
 
 // compared returns now with its Skew.

@@ -10,10 +10,9 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/test/cluster"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
-// Nodes cannot tell these two runs apart. See journal/bugs/bug-known-X10-an-exact-clone.md.
+// Nodes tell these two runs apart by whether the old endpoint still answers.
 
 // newAddress returns a server that leads to s's store, and the flag for it.
 func (s *lossScene) newAddress() (*httptest.Server, []string) {
@@ -47,7 +46,6 @@ func TestNodesWhoseStoreHasLostItsAddressGoOnAtANewOneWithoutAnOperator(t *testi
 }
 
 func TestNodesThatHaveCrashedDoNotServeACloneAtANewEndpoint(t *testing.T) {
-	known.SlowBug(t, "X10", "serves the clone")
 	s := startQuick(t, 1)
 	s.writeSome("early")
 	n := s.Nodes()[0]
@@ -60,6 +58,6 @@ func TestNodesThatHaveCrashedDoNotServeACloneAtANewEndpoint(t *testing.T) {
 		if h, err := clone.Head(ctx); err == nil && h.Epoch > 1 {
 			t.Fatal("it serves the clone")
 		}
-		return mustMention(n.Log(), "may be a clone")
+		return mustMention(n.Log(), "has answered at its old endpoint")
 	}))
 }

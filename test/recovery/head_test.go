@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestMain(m *testing.M) {
@@ -314,5 +316,29 @@ func TestANodeThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack(t 
 	}))
 	if said, _ := s.cairn("", "verify"); !strings.Contains(said, string(head.RolledBack)) {
 		t.Errorf("the bucket no longer shows the loss: %s", said)
+	}
+}
+
+// Without voters nobody can say whether a head that has been stored again is the newest.
+func TestALeaderWithoutVotersServesNothingOnAHeadThatIsPutAgainWithTheRecords(t *testing.T) {
+	known.SlowBug(t, "unshown-N11", "it answered a read")
+	s := startLoss(t, 1)
+	old := s.Nodes()[0]
+	s.writeSome("early")
+	old.Pause()
+	older := s.download()
+	maps.DeleteFunc(older, func(name string, _ []byte) bool { return name != "head" && !strings.HasPrefix(name, "nodes/") })
+	heir, err := s.AddNode("--name", old.Name)
+	s.must(err)
+	toHeir := clustertest.Client(t, heir.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, toHeir, "by the heir") }))
+	heir.Kill()
+	s.upload(older)
+
+	old.Resume()
+	ctx, cancel := context.WithTimeout(s.ctx, 20*time.Second)
+	defer cancel()
+	if r, err := clustertest.Client(t, old.ClientAddress).Get(ctx, "by the heir"); err == nil && r.Count == 0 {
+		t.Errorf("it answered a read at revision %d", r.Header.Revision)
 	}
 }

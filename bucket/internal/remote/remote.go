@@ -80,6 +80,9 @@ func New(l Location, server string, api API) bucket.Bucket {
 	return &store{Location: l, server: server, api: api, pace: pacer{holds: map[lane]*hold{}}, repeats: repeater{usual: map[kind]time.Duration{}}}
 }
 
+// Server returns what New was given.
+func (s *store) Server() string { return s.server }
+
 // Endpoint is for [bucket.Endpoint].
 func (s *store) Endpoint() string {
 	u, err := url.Parse(s.server)

@@ -23,9 +23,16 @@ var errNewEndpoint error = notHome("this may be a clone of the cluster's store")
 // A Greeting reports whether that running node reads what the caller writes at its endpoint.
 type Greeting func(ctx context.Context, running head.Node) bool
 
+// A Disk is a node's data directory, if that is this cluster's, and otherwise zero.
+type Disk struct {
+	Node string
+	// RanElsewhere reports whether the store in which the node last ran is shown to be another than the one at hand.
+	RanElsewhere func() bool
+}
+
 // Admit is Read for a node, which also gets ErrCopy at an endpoint that is not shown to lead to the cluster's own store.
-// before is the first head that it read there. node is its name if its disk is this cluster's, and otherwise empty.
-func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node string, greet Greeting) (uint64, error) {
+// before is the first head that it read there.
+func Admit(ctx context.Context, a *archive.Archive, before *head.Head, disk Disk, greet Greeting) (uint64, error) {
 	s, err := readIdentity(ctx, a, before.Cluster)
 	switch {
 	case err != nil || s.ID == 0 || s.knows(a):
@@ -38,8 +45,11 @@ func Admit(ctx context.Context, a *archive.Archive, before *head.Head, node stri
 			return 0, err
 		}
 	}
-	needed, err := mayBeNeeded(ctx, a, &s.head, node)
+	needed, err := mayBeNeeded(ctx, a, &s.head, disk.Node)
 	if err == nil && needed && !passedOver(&s.head, before) {
+		if disk.RanElsewhere() {
+			return 0, fmt.Errorf("%w, or a replica of it: the store in which this node last ran has answered at its old endpoint, and is another", errNewEndpoint)
+		}
 		if err = checkAtRest(ctx, a, head.Version{Head: s.head}); err == nil {
 			return Ensure(ctx, a, before.Cluster)
 		}

@@ -18,6 +18,10 @@ const aliasURL = "s3://bucket/prod?endpoint=http://localhost:9000"
 
 func unanswered(context.Context, head.Node) bool { return false }
 
+func diskOf(node string, ranElsewhere bool) Disk {
+	return Disk{Node: node, RanElsewhere: func() bool { return ranElsewhere }}
+}
+
 // admits reports whether a node starts at a, if meanwhile happens between its two reads of the head.
 func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) bool {
 	t.Helper()
@@ -25,7 +29,7 @@ func admits(t *testing.T, a *archive.Archive, meanwhile ...func(*head.Head)) boo
 	for _, change := range meanwhile {
 		amend(a, change)
 	}
-	_, err := Admit(t.Context(), a, &before.Head, "", unanswered)
+	_, err := Admit(t.Context(), a, &before.Head, Disk{}, unanswered)
 	if err != nil && !errors.Is(err, ErrCopy) {
 		t.Fatal(err)
 	}
@@ -116,7 +120,10 @@ func TestANodeWhoseDiskMayBeNeededIsAdmittedThoughNobodyLeads(t *testing.T) {
 		if admits(t, a) {
 			t.Errorf("%s, and is admitted without its disk", name)
 		}
-		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), "a", unanswered); (err == nil) != c.needed {
+		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), diskOf("a", true), unanswered); !errors.Is(err, ErrCopy) {
+			t.Errorf("%s, and has run in another store: %v", name, err)
+		}
+		if _, err := Admit(t.Context(), a, new(Must(a.CurrentHead(t.Context())).Head), diskOf("a", false), unanswered); (err == nil) != c.needed {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -131,7 +138,7 @@ func TestANodeThatHasCrashedIsNotAdmittedAtACloneOfAClusterThatHasStoppedSince(t
 	amend(original, release)
 	clone := openAt(h.store.Clone(), elsewhereURL)
 	for _, node := range []string{"b", "one with no record"} {
-		if _, err := Admit(t.Context(), clone, new(Must(clone.CurrentHead(t.Context())).Head), node, unanswered); !errors.Is(err, ErrCopy) {
+		if _, err := Admit(t.Context(), clone, new(Must(clone.CurrentHead(t.Context())).Head), diskOf(node, false), unanswered); !errors.Is(err, ErrCopy) {
 			t.Errorf("%s: %v", node, err)
 		}
 	}
@@ -144,7 +151,7 @@ func TestANodeIsNotAdmittedAtAReplicaThatIsKeptUpToDate(t *testing.T) {
 	amend(original, lead)
 	before := Must(original.CurrentHead(t.Context()))
 	amend(original, lead)
-	if _, err := Admit(t.Context(), openAt(h.store.Clone(), elsewhereURL), &before.Head, "", unanswered); err == nil {
+	if _, err := Admit(t.Context(), openAt(h.store.Clone(), elsewhereURL), &before.Head, Disk{}, unanswered); err == nil {
 		t.Error("it is admitted")
 	}
 }
@@ -157,7 +164,7 @@ func TestALeaderThatAdmitsNobodyShowsANewEndpointByItsAnswerAndNotByItsPuts(t *t
 		before := Must(a.CurrentHead(t.Context())).Head
 		h.check(a.PutNode(t.Context(), head.Node{Member: before.Holder, Admits: c.admits, Seen: head.Mark{Cluster: homeCluster}}))
 		amend(a, lead)
-		_, err := Admit(t.Context(), a, &before, "", func(context.Context, head.Node) bool { return c.answers })
+		_, err := Admit(t.Context(), a, &before, Disk{}, func(context.Context, head.Node) bool { return c.answers })
 		if (err == nil) != (c.answers && !c.admits) {
 			t.Errorf("%+v: got %v", c, err)
 		}

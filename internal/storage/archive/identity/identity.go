@@ -4,7 +4,7 @@
 //
 //   - An exact clone at an endpoint that the cluster has used, or at any endpoint if no leader has noted one. So is a
 //     directory on a cloned machine, or on a file system that copies or lacks the time of creation, as on macOS.
-//   - An exact clone of a running or crashed cluster, together with its nodes' data directories.
+//   - An exact clone of a running or crashed cluster, together with its nodes' data directories, if those cannot reach the original.
 //   - A store that is replicated both ways, with names and times, while the replication keeps up.
 //   - A copy that was made under v0.2.0, which counts as adopted.
 //   - A copy that takes the bucket's place under a running node, and has the newest head that the node knows of.

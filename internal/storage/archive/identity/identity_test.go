@@ -260,7 +260,7 @@ func TestADirectoryIsItselfThroughALink(t *testing.T) {
 		if err := Vouch(t.Context(), a, homeCluster); !errors.Is(err, want) || !errors.Is(forBackup, want) {
 			t.Errorf("%v: got %v and %v, and not %v", paths, err, forBackup, want)
 		}
-		if _, err := Admit(t.Context(), a, &head.Head{Cluster: homeCluster}, "", nil); !errors.Is(err, ErrCopy) {
+		if _, err := Admit(t.Context(), a, &head.Head{Cluster: homeCluster}, Disk{}, nil); !errors.Is(err, ErrCopy) {
 			t.Errorf("%v: a node, whose link could be turned as it runs, got %v", paths, err)
 		}
 	}
