@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -85,12 +84,6 @@ func DefaultConfig() Config {
 	return c
 }
 
-// A name is part of an object's name, and of log lines.
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-
-// nameBytesMax is the longest name that a host can have.
-const nameBytesMax = 253
-
 func isEtcds(dataDir string) bool {
 	_, err := os.Stat(filepath.Join(dataDir, "member", "snap"))
 	return err == nil
@@ -114,11 +107,11 @@ func (c *Config) validate() error {
 	}
 	p := &c.Protocol
 	switch {
-	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:
+	case !head.IsName(c.Name):
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
 	case strings.HasSuffix(c.Name, ".") && strings.HasPrefix(strings.ToLower(c.Bucket), "azblob:"):
 		return fmt.Errorf("--name %q: leave out the last dot, which Azure would drop from the name of the node's record", c.Name)
-	case p.Zone != "" && (!validName.MatchString(p.Zone) || len(p.Zone) > nameBytesMax):
+	case p.Zone != "" && !head.IsName(p.Zone):
 		return fmt.Errorf("--zone %q: use letters, digits, '.', '_' and '-'", p.Zone)
 	case c.DataDir == "" && !c.ReadOnly:
 		return errors.New("--data-dir is required")

@@ -19,9 +19,9 @@ import (
 
 const (
 	markFile = "last-head"
-	// markFileBytes has room for the longest name. The file never changes size, so
+	// markFileBytes has room for the longest names. The file stays within its one block, so
 	// it can be overwritten in place, even on a full disk.
-	markFileBytes = 1024
+	markFileBytes = 4096
 )
 
 // readMark returns the zero Mark if there is no sound one.

@@ -62,12 +62,14 @@ func (v Voters) IncarnationOf(node string) entry.Incarnation {
 }
 
 // String lists the voters' names.
-func (v Voters) String() string {
+func (v Voters) String() string { return "[" + strings.Join(v.names(), " ") + "]" }
+
+func (v Voters) names() []string {
 	names := make([]string, len(v))
 	for i, m := range v {
 		names[i] = m.Name
 	}
-	return "[" + strings.Join(names, " ") + "]"
+	return names
 }
 
 // A Head is replaced only by conditional put. Treat it as immutable.

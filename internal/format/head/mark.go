@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -41,11 +42,31 @@ type Mark struct {
 	Lapses  uint64         `json:"lapses,omitempty"`
 	// LastTurn is the last epoch of the head's award, if it has one.
 	LastTurn entry.Epoch `json:"last_turn,omitempty"`
+	// Voters has the voters' names with commas between, which keeps a Mark comparable. Only the
+	// rebuilding of a lost head goes by it. Earlier releases leave it out, so compare marks by Same.
+	Voters string `json:"voters,omitempty"`
 }
 
 // Mark returns h's mark.
 func (h *Head) Mark() Mark {
+	k := h.markWithoutVoters()
+	k.Voters = strings.Join(h.Voters.names(), ",")
+	return k
+}
+
+func (h *Head) markWithoutVoters() Mark {
 	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written, Lapses: h.Lapses, LastTurn: h.Award.Last}
+}
+
+// Same reports whether the two mark one head, whichever releases wrote them.
+func (k Mark) Same(other Mark) bool {
+	k.Voters = other.Voters
+	return k == other
+}
+
+// VoterNames returns those that the mark has.
+func (k Mark) VoterNames() []string {
+	return strings.FieldsFunc(k.Voters, func(r rune) bool { return r == ',' })
 }
 
 // Awards reports whether an heir may have led epoch while the marked head was the newest.
@@ -74,7 +95,7 @@ func (k Mark) Check(h *Head) error {
 	older := h.Counter < k.Counter || h.Epoch < k.Epoch || h.Tip.Index < k.Tip.Index
 	// A bid raises both the counter and the epoch. So no number of bids makes up for a leader's put that was lost.
 	older = older || k.Counter != 0 && h.Counter+uint64(k.Epoch) < k.Counter+uint64(h.Epoch)
-	different := h.Counter == k.Counter && h.Mark() != k || h.Tip.Index == k.Tip.Index && k.Tip.Index > 0 && h.Tip != k.Tip
+	different := h.Counter == k.Counter && !k.Same(h.markWithoutVoters()) || h.Tip.Index == k.Tip.Index && k.Tip.Index > 0 && h.Tip != k.Tip
 	if older || different || k.hasOtherHolder(h) {
 		return fmt.Errorf("%w: it has epoch %d and reaches revision %d, but a later head had epoch %d and reached revision %d",
 			RolledBack, h.Epoch, h.Tip.Revision, k.Epoch, k.Tip.Revision)

@@ -2,6 +2,7 @@ package head
 
 import (
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -10,6 +11,12 @@ import (
 // Visitor is the name of a record by which a process greets a node. No node can have it.
 // `cairn recover` left one in buckets of format 10.
 const Visitor = "_recovery"
+
+// A name is part of an object's name, and of log lines. It is no longer than a host's can be.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
+// IsName reports whether a node or a zone can be called so.
+func IsName(name string) bool { return namePattern.MatchString(name) }
 
 // A Node is the record at nodes/<cluster>/<name>, written only by that node. It is
 // how nodes find each other, and how they reach a leader that cannot hear them.

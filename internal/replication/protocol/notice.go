@@ -91,7 +91,7 @@ func (l *leader) hasQuorum() bool {
 
 // outvoted reports whether n's bid was over the same head as this winner's, and needs the quorum that this one has.
 func (l *leader) outvoted(n *head.Node) bool {
-	sameBid := n.Bids == l.epoch && n.Seen == l.bidOver
+	sameBid := n.Bids == l.epoch && n.Seen.Same(l.bidOver)
 	return !l.win.announced && sameBid && hasSpareVoter(&l.head.Head) && l.hasQuorum()
 }
 
