@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
@@ -28,16 +29,39 @@ func (m *member) tendRole(s *protocol.Status) {
 		m.history.SetSeat(history.Seat{Index: i, Of: s.Head.Replicas})
 	}
 	if s.Light {
-		var voters []capacity
-		for _, v := range append(head.Voters{s.Head.Holder}, s.Head.Voters...) {
-			if c, known := m.roster.capacity[v]; known {
-				voters = append(voters, c)
-			}
-		}
-		m.replica.HasRoom = hasRoomToVote(m.capacity(), voters, m.replica.Quota.Bytes)
+		m.replica.HasRoom = hasRoomToVote(m.capacity(), m.roster.votersCapacities(&s.Head), m.replica.Quota.Bytes)
 	} else if old := m.view.Load(); m.Protocol.Light && (old == nil || old.status.Light) {
 		m.history.KeepEveryValue()
 	}
+}
+
+// votersCapacities returns those that are known, with the holder's.
+func (r *roster) votersCapacities(h *head.Head) (voters []capacity) {
+	for _, v := range append(head.Voters{h.Holder}, h.Voters...) {
+		if c, known := r.capacity[v]; known {
+			voters = append(voters, c)
+		}
+	}
+	return voters
+}
+
+// countMayVote returns how many of the members run, and have a vote or would be given an empty seat. It stops at the most seats that there can be.
+func (m *member) countMayVote(s *protocol.Status, members []etcdapi.Member) (count int) {
+	voters := m.roster.votersCapacities(&s.Head)
+	for _, listed := range members {
+		process := m.roster.others[listed.Name].Member
+		full := m.roster.full[process]
+		if listed.Name == m.Name {
+			process, full = m.Protocol.Self, !s.Light
+		}
+		c, known := m.roster.capacity[process]
+		if !listed.Silent && (!listed.Learner || !known || (full || hasRoomToVote(c, voters, m.replica.Quota.Bytes)) && !m.tooSmall(process)) {
+			if count++; count == head.ReplicasMax {
+				break
+			}
+		}
+	}
+	return count
 }
 
 // hasRoomToVote reports whether a node is about as large as a voter. The smallest voter sets the quota, so a

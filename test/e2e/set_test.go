@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/test/cluster"
@@ -67,6 +68,11 @@ func TestSettingsChangeWithoutARestartAndOutliveOne(t *testing.T) {
 	}
 	awaitInEachLog("log-level=error", 2)
 
+	if out := refusalOf(t, "set", via, "--unset=quota-backend-bytes"); !strings.Contains(out, "no room") {
+		t.Errorf("going back to a quota that the keys have outgrown: %s", out)
+	}
+	must(t, errorOf(client.Delete(ctx, "1", clientv3.WithFromKey())))
+
 	addTenant(t, client, "tenant")
 	enableAuthentication(t, client)
 	if out := refusalOf(t, "set", via, "--user=tenant:tenant", "retention=1s"); !strings.Contains(out, "permission denied") {
@@ -79,4 +85,24 @@ func TestSettingsChangeWithoutARestartAndOutliveOne(t *testing.T) {
 		t.Errorf("the restore period is %v: %v", h.Keep.RestorePeriod, err)
 	}
 	awaitInEachLog("no longer overrides any flag", 1)
+}
+
+func TestSetReplicasCountsOnlyNodesThatCouldVote(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, EmulatorFlags: []string{"--latency=0"}, Flags: []string{"--memory-bytes=1GiB"}})
+	via := "--endpoints=" + c.Endpoints()[0]
+	client := clustertest.Client(t, c.Endpoints()[0])
+	for _, memory := range []string{"512MiB", "1GiB"} {
+		must(t, errorOf(c.AddNode("--light", "--memory-bytes="+memory)))
+	}
+	must(t, cluster.Await(ctx, "five members", func(ctx context.Context) error {
+		if list, err := client.MemberList(ctx); err != nil || len(list.Members) < 5 {
+			return errors.Join(errors.New("not yet"), err)
+		}
+		return nil
+	}))
+	// A node that is slow may be silent, so the count can be lower.
+	if out := refusalOf(t, "set", via, "replicas=5"); !strings.Contains(out, "large enough to vote") {
+		t.Error(out)
+	}
 }

@@ -100,6 +100,10 @@ type Cluster struct {
 	Quota store.Quota
 	// Settings has those that the head has in force.
 	Settings setting.Values
+	// Flags has the quota and the replicas that the nodes' flags ask for, as far as this node knows.
+	Flags setting.Values
+	// MayVote is how many running nodes vote or could, but no more than can.
+	MayVote int
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
 	// CatchingUp says that this node may still lack what was confirmed before it started. It answers nothing meanwhile.

@@ -39,7 +39,7 @@ func (o operatorService) describeSettings() operator.Settings {
 
 func (o operatorService) set(ctx context.Context, r operator.SetRequest) (operator.Settings, error) {
 	change, _ := r.Change() // which has been validated
-	if err := checkFits(change.Set, o.backend.Cluster(), o.history.Current()); err != nil {
+	if err := checkFits(&change, o.backend.Cluster(), o.history.Current()); err != nil {
 		return operator.Settings{}, err
 	}
 	if _, err := o.write(ctx, store.Command{Kind: store.KindSet, Set: &change}); err != nil {
@@ -56,18 +56,20 @@ func (o operatorService) set(ctx context.Context, r operator.SetRequest) (operat
 }
 
 // checkFits refuses a value that is most likely a slip, and would stop writes or slow them to the bucket's pace.
-func checkFits(v setting.Values, c Cluster, state *store.State) error {
-	if quota, ok := v.Get(setting.Quota); ok && quota <= state.Bytes() {
+// To unset one brings back the flags' value.
+func checkFits(change *setting.Change, c Cluster, state *store.State) error {
+	next := func(n setting.Name) (value int64, changes bool) {
+		if before := state.Overrides(); before.Has(n) && !before.After(change).Has(n) {
+			value, changes = c.Flags.Get(n)
+			return value, changes && value != before.Or(n, 0)
+		}
+		return change.Set.Get(n)
+	}
+	if quota, ok := next(setting.Quota); ok && quota <= state.Bytes() {
 		return status.Errorf(codes.FailedPrecondition, "cairn: %v=%s would leave no room, since the keys and values take %d bytes", setting.Quota, setting.Quota.Format(quota), state.Bytes())
 	}
-	var running int64
-	for _, m := range c.Members {
-		if !m.Silent {
-			running++
-		}
-	}
-	if replicas, ok := v.Get(setting.Replicas); ok && replicas > max(running, c.Settings.Or(setting.Replicas, 0)) {
-		return status.Errorf(codes.FailedPrecondition, "cairn: %v=%d is more than the %d nodes that are running: start the others first", setting.Replicas, replicas, running)
+	if replicas, ok := next(setting.Replicas); ok && replicas > max(int64(c.MayVote), c.Settings.Or(setting.Replicas, 0)) {
+		return status.Errorf(codes.FailedPrecondition, "cairn: %v=%d is more than the %d nodes that are running and large enough to vote: start the others first", setting.Replicas, replicas, c.MayVote)
 	}
 	return nil
 }
