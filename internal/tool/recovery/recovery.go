@@ -65,6 +65,8 @@ type Plan struct {
 	// If the head is not the newest, loss says why, and survivors stand in for it. Otherwise they tell only of a gap.
 	loss      error
 	survivors rebuild.Survivors
+	// endsImport says that the history which is kept lacks a live import's switch.
+	endsImport bool
 }
 
 // NewPlan waits until the leader lease has surely lapsed, and then gathers the best history that survives.
@@ -110,6 +112,9 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	if err := p.checkNoOtherLoss(); err != nil && !o.AcceptLoss {
 		return nil, err
 	}
+	if err := p.checkImport(ctx, o); err != nil {
+		return nil, err
+	}
 	if err := p.awaitOutageLease(ctx, o); err != nil {
 		return nil, err
 	}
@@ -141,6 +146,7 @@ func (p *Plan) findHistory(ctx context.Context, o Options) error {
 	}
 	p.survivors, p.kept = *s, rebuild.Tail{After: s.Manifest.Tip, Entries: s.Tail, From: s.TailFrom}
 	p.roll.logs, p.roll.objects, p.roll.epoch = s.Logs, s.Manifest.Tip, s.Last.Epoch
+	p.roll.doubtRecords()
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
 
 const (
@@ -33,6 +34,7 @@ func (e *UnheardError) Error() string {
 type roll struct {
 	head    *head.Head // the one that is there, which may be older than the newest, or zero
 	sound   bool       // it is the newest
+	listed  []string   // the names that have a record, readable or not
 	records []head.Node
 	logs    []head.SavedLog
 	// If the head is not sound, objects is how far the chunks and snapshots reach, and epoch the latest in any log.
@@ -44,12 +46,24 @@ type roll struct {
 	kept entry.Position
 }
 
-func (r *roll) read(ctx context.Context, a *archive.Archive, cluster uint64) (err error) {
+func (r *roll) read(ctx context.Context, a *archive.Archive, cluster uint64) error {
+	prefix := objname.Folder(objname.NodesPrefix, cluster)
+	objects, err := a.List(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	r.listed = nil
+	for _, o := range objects {
+		if name := o.Name[len(prefix):]; head.IsName(name) {
+			r.listed = append(r.listed, name)
+		}
+	}
 	if r.records, err = a.CurrentNodes(ctx, cluster); err != nil {
 		return err
 	}
 	r.records = slices.DeleteFunc(r.records, func(n head.Node) bool { return n.Name == head.Visitor })
 	r.logs, err = a.SavedLogs(ctx, cluster)
+	r.doubtRecords()
 	return err
 }
 
@@ -97,22 +111,20 @@ func (r *roll) record(name string) head.Node {
 
 // names returns every node of which there is a trace, in order. A learner may have more than any voter that is left.
 func (r *roll) names() []string {
-	newest := r.head.Mark()
-	var names []string
-	note := func(name string, seen head.Mark) {
-		names = append(names, name)
-		if seen.Epoch > newest.Epoch {
-			newest = seen
-		}
-	}
-	for _, v := range r.head.Voters {
-		names = append(names, v.Name)
-	}
+	names, newest := slices.Clone(r.listed), r.head.Mark()
 	for _, n := range r.records {
-		note(n.Name, n.Seen)
+		names = append(names, n.Name)
 	}
 	for _, l := range r.logs {
-		note(l.Node, l.Seen)
+		names = append(names, l.Node)
+	}
+	for i, k := range r.marks() {
+		if i == 0 || !r.sound {
+			names = append(names, k.VoterNames()...)
+		}
+		if k.Epoch > newest.Epoch {
+			newest = k
+		}
 	}
 	if newest.Holder.Name != "" {
 		names = append(names, newest.Holder.Name)
@@ -126,7 +138,8 @@ func (r *roll) unheard() []string {
 	return slices.DeleteFunc(r.names(), func(name string) bool {
 		n := r.record(name)
 		// A node that an earlier recovery gave up would have written its record before it took in anything more.
-		idle := r.leftWithNothing(n) || r.sound && n.Seen.Epoch < r.head.Recovered
+		unread := n.Name == "" && slices.Contains(r.listed, name)
+		idle := r.leftWithNothing(n) || r.sound && !unread && n.Seen.Epoch < r.head.Recovered
 		return idle && !(r.sound && r.head.Voters.Names(name)) ||
 			slices.ContainsFunc(r.logs, func(l head.SavedLog) bool { return l.Node == name && r.isCurrent(l) })
 	})

@@ -25,6 +25,9 @@ func (p *Plan) String() string {
 	}
 	fmt.Fprintf(&s, "from %s.\n", source)
 	p.describeLosses(&s)
+	if p.endsImport {
+		fmt.Fprintln(&s, p.importText())
+	}
 	s.WriteString(p.accepted)
 	if len(p.roll.logs) > 0 {
 		s.WriteString("The saved logs stay under logs/. They hold keys and values, so delete them once you are content.\n")

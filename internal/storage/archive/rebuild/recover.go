@@ -120,7 +120,7 @@ func following(entries []*entry.Entry, at entry.Position) []*entry.Entry {
 
 // Recover replaces the head over, whose lease must have lapsed, without closing
 // its epoch. The new head's history is the old one's, then tail, then a jump past
-// every revision that the old leader can have given out. It is released and has
+// every revision that the old leader can have given out, which also ends a live import. It is released and has
 // no voters, so any node may take it at once. The manifest of over may come from WithBacklog.
 func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []*entry.Entry) (head.Head, error) {
 	// Chunks hold what each entry replaced, which only the state can tell.
@@ -162,6 +162,10 @@ func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over str
 	for i, e := range tail {
 		state, records[i] = state.Apply(e)
 	}
+	effects, err := endImport(state)
+	if err != nil {
+		return head.Head{}, err
+	}
 	h.Recovered = h.Epoch
 	h.SetWritten(a.Options().Now().UnixMilli())
 	h.Holder, h.Voters, h.Award, h.Released = head.Member{}, nil, head.Award{}, true
@@ -172,6 +176,7 @@ func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over str
 	if err != nil {
 		return head.Head{}, err
 	}
+	body.Effects = effects
 	jump := archive.FinalRecord(&h, state, body)
 	h.Manifest = h.Extend([]head.Chunk{a.InlineChunk(h.Cluster, h.Epoch, h.Tip, []entry.Record{jump})})
 
