@@ -128,7 +128,7 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		if answered, ok := ctx.Value(answeredKey{}).(*string); ok && err == nil {
 			*answered = w.id
 		}
-		if err == nil || !w.inDoubt {
+		if err == nil || !w.inDoubt || requestid.IsOverRate(err) && callerGoesOn(ctx) {
 			return err
 		}
 		return w.resolve(ctx, err)

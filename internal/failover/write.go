@@ -38,6 +38,9 @@ type write struct {
 	given   bool   // the id is the caller's own
 	tooOld  int    // how many of its ids were
 	inDoubt bool   // some copy may have been applied
+
+	began    time.Time // of its first copy
+	overRate error     // a rate's refusal of a copy that was not the last
 }
 
 func (r *Retrier) newWrite(method string, request any) write {
@@ -78,6 +81,9 @@ func (w *write) tryNewID(ctx context.Context) bool {
 func (w *write) labeled(ctx context.Context, a *attempt) context.Context {
 	a.sole = !w.inDoubt && (w.id != unappliableID || !w.loop.retrier.strays.Load())
 	id, isRepeat := w.label(), strconv.FormatBool(!a.sole)
+	if w.inDoubt && w.overRate == nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, requestid.NotLastKey, "true")
+	}
 	if w.given && !w.inDoubt { // it has its caller's mark
 		return ctx
 	}
@@ -123,6 +129,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		sending := w.loop.begin(ctx)
 		sending = w.labeled(sending, w.loop.last)
 		began := w.loop.lastBegan
+		w.began = cmp.Or(w.began, began)
 		limited, cancel := context.WithDeadline(sending, began.Add(w.timeout))
 		err = send(limited)
 		if cancel(); leaveGate != nil {
@@ -135,6 +142,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		}
 		if err == nil {
 			r.refused.noteAnswer()
+		}
+		if w.overRate != nil && status.Code(err) == codes.Aborted && requestid.IsRefused(err) { // that refusal has called the id off
+			err = w.overRate
 		}
 		if err == nil || !w.noteFailure(ctx, err) {
 			return err
@@ -188,6 +198,8 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
 		return false
+	case requestid.IsOverRate(err):
+		return w.outwaitsRate(ctx, err)
 	case requestid.IsStopped(err): // which the caller must hear before its deadline
 		deadline, ok := ctx.Deadline()
 		return !ok || time.Until(deadline) > 2*pauseMax
@@ -202,6 +214,26 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 		return w.inDoubt || r.RetryOverload
 	}
 	return transient(err) || status.Code(err) == codes.DeadlineExceeded
+}
+
+// outwaitsRate reports whether a rate's refusal is to be followed by one last copy. A node
+// lets a copy wait for half of its time, so that one is given twice what is left of the caller's patience.
+func (w *write) outwaitsRate(ctx context.Context, refusal error) bool {
+	left := time.Until(requestid.EndOfRatePatience(ctx, w.began))
+	waitedTooLittle := time.Since(w.loop.lastBegan) > copyTimeoutMin/4 && left > pauseMax/2
+	if w.overRate != nil || !waitedTooLittle && (!w.inDoubt || callerGoesOn(ctx)) {
+		return false
+	}
+	w.overRate = refusal
+	if w.loop.stay(); waitedTooLittle {
+		w.timeout = 2 * left
+	}
+	return true
+}
+
+// callerGoesOn reports whether the caller of a proxy will itself follow a rate's refusal with another copy.
+func callerGoesOn(ctx context.Context) bool {
+	return len(metadata.ValueFromOutgoingContext(ctx, requestid.NotLastKey)) > 0
 }
 
 // outlastsCopy reports whether a write was refused only because its copy's time ran out in a queue, and its caller has more.

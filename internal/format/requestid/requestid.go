@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -40,6 +41,8 @@ func (id ID) IsZero() bool { return id == ID{Owner: id.Owner} }
 const (
 	IDKey     = "cairn-request-id" // as FormatID writes it
 	RepeatKey = "cairn-repeat"     // see IsRepeat
+	// NotLastKey marks a repeat whose sender will send another copy if a rate refuses this one. Such a refusal speaks only of this copy.
+	NotLastKey = "cairn-not-last"
 )
 
 // Sole marks a copy that speaks for its whole request. Its sender has no other in doubt, and ignores this one's answer once it has sent another.
@@ -95,6 +98,15 @@ func IsRefused(err error) bool {
 // IsOverRate reports whether err is the refusal of a write by a rate that an operator has set.
 func IsOverRate(err error) bool {
 	return err != nil && IsRefused(err) && strings.HasSuffix(err.Error(), ": etcdserver: too many requests")
+}
+
+// EndOfRatePatience returns until when a call that began then waits for a rate. That leaves it half of its time to be served in, or to learn why not.
+func EndOfRatePatience(ctx context.Context, began time.Time) time.Time {
+	patience := 5 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, deadline.Sub(began)/2)
+	}
+	return began.Add(patience)
 }
 
 // Applied returns the error for a request that was applied, but whose response

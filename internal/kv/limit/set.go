@@ -124,18 +124,16 @@ func (s *Set) Reserves() int { return s.reserves }
 
 // InnermostReserve returns the place of key's longest prefix that has a reserve, or -1.
 func (s *Set) InnermostReserve(key []byte) int {
-	if s != nil {
-		for place := range s.Covering(key) {
-			if s.limits[place].Bounds[Reserve].Amount != 0 {
-				return place
-			}
+	for place := range s.Covering(key) {
+		if s.limits[place].Bounds[Reserve].Amount != 0 {
+			return place
 		}
 	}
 	return -1
 }
 
 func (s *Set) innermost(key []byte) int {
-	if !begins(key, s.shared) {
+	if s == nil || !begins(key, s.shared) {
 		return -1
 	}
 	rest := key[len(s.shared):]

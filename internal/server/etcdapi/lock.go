@@ -74,7 +74,8 @@ func (s electionService) asElected(ctx context.Context, won *v3electionpb.Leader
 }
 
 func (s electionService) Leader(ctx context.Context, r *v3electionpb.LeaderRequest) (*v3electionpb.LeaderResponse, error) {
-	elected, err := s.elected(ctx, s.lockQueue(r.Name))
+	q := s.lockQueue(r.Name)
+	elected, err := rangeAtRate(ctx, s.Server, q.keys.Start, q.keys.End, func(ctx context.Context) (*v3electionpb.LeaderResponse, error) { return s.elected(ctx, q) })
 	if err == nil && elected.Kv == nil {
 		err = errNoneElected
 	}
@@ -140,6 +141,14 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 	defer cancel(nil)
 	s.observers.Store(&cancel, nil)
 	defer s.observers.Delete(&cancel)
+	send := func(elected *v3electionpb.LeaderResponse) error {
+		if elected.Kv != nil {
+			if err := s.payForMessage(ctx, q.keys.Start, q.keys.End, elected); err != nil {
+				return err
+			}
+		}
+		return stream.Send(elected)
+	}
 	heard := extension.Observed(ctx)
 	// A winner that the caller was told of, and that has not changed, has won ever since, so a quiet election needs no history.
 	if heard > 0 {
@@ -154,7 +163,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 	for {
 		elected, err := s.electedAt(ctx, q, heard)
 		if err == nil && (elected.Kv != nil || extension.ObservesNobody(ctx)) {
-			err = stream.Send(elected)
+			err = send(elected)
 		}
 		if err != nil {
 			return err
@@ -181,7 +190,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 				return errLookAgain
 			}
 			winner, told = e.Kv.Key, e.Kv.ModRevision
-			return stream.Send(&v3electionpb.LeaderResponse{Header: s.header(told), Kv: e.Kv})
+			return send(&v3electionpb.LeaderResponse{Header: s.header(told), Kv: e.Kv})
 		}, notice)
 		if err != nil {
 			return err

@@ -5,22 +5,31 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/rivals"
 )
 
-// swapOf returns r's compare if it is a plain compare-and-set: it wants one key at one revision, and otherwise at most reads that key.
+// swapOf returns r's compare if it is a plain compare-and-set: it changes one key that is at one revision, and otherwise at most reads that key.
 func swapOf(r *pb.TxnRequest) *pb.Compare {
 	if len(r.Compare) != 1 || len(r.Failure) > 1 {
 		return nil
 	}
 	c := r.Compare[0]
 	if c.Result != pb.Compare_EQUAL || c.Target != pb.Compare_MOD || c.GetModRevision() <= 0 || len(c.RangeEnd) > 0 {
+		return nil
+	}
+	changesIt := func(op *pb.RequestOp) bool {
+		deletion := op.GetRequestDeleteRange()
+		return bytes.Equal(op.GetRequestPut().GetKey(), c.Key) || deletion != nil && entry.RangeOf(deletion.Key, deletion.RangeEnd).Contains(c.Key)
+	}
+	if !slices.ContainsFunc(r.Success, changesIt) { // any number can win under a key that only guards them
 		return nil
 	}
 	for _, op := range r.Failure {

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -81,11 +82,10 @@ func mainOperation(ops []operation) int {
 	return 0
 }
 
-func (s *Server) callerOf(call *grpcserver.Call) activity.Caller {
-	c := s.CallerOf(call.Hurried())
-	user := c.User
+func (s *Server) callerOf(ctx context.Context) activity.Caller {
+	c := s.CallerOf(ctx)
 	c.User = ""
-	return activity.Caller{User: user, Address: c.String()} // anyone may claim to be a proxy, so its own address shows too
+	return activity.Caller{User: s.userOf(ctx), Address: c.String()} // anyone may claim to be a proxy, so its own address shows too
 }
 
 // callEnded is grpcserver.Options.Ended.
@@ -111,7 +111,7 @@ const bucketCommitUsual = time.Second
 
 func (s *Server) meterCall(call *grpcserver.Call) {
 	ops := appendOperations(make([]operation, 0, 4), unfolded(call.Subject))
-	caller, main := s.callerOf(call), mainOperation(ops)
+	caller, main := s.callerOf(call.Hurried()), mainOperation(ops)
 	for i, op := range ops {
 		load := activity.Load{activity.Reads: 1}
 		if op.writes {
@@ -153,7 +153,7 @@ func (w *watchSender) meterEvents(r *watch.Response) {
 	for _, event := range r.Events {
 		load[activity.BytesRead] += float64(event.Len())
 	}
-	w.meter.Add(w.callerOf(w.Call), *r.Range, load)
+	w.meter.Add(w.callerOf(w.ctx), *r.Range, load)
 }
 
 // meterLags counts the watch of each stream that is furthest behind.
@@ -161,7 +161,7 @@ func (s *Server) meterLags() {
 	for g := range s.guards.Range {
 		g := g.(*watchGuard)
 		if lag := g.stream.WorstLag(); lag.Revisions > 0 {
-			s.meter.Add(s.callerOf(grpcserver.CallOf(g.ctx)), lag.Range, activity.Load{activity.Lag: float64(lag.Revisions)})
+			s.meter.Add(s.callerOf(g.ctx), lag.Range, activity.Load{activity.Lag: float64(lag.Revisions)})
 		}
 	}
 }

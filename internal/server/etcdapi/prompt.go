@@ -206,7 +206,7 @@ func (w *promptWrite) respond(ctx context.Context) (any, error) {
 			return (*foldedSuccess)(w), nil
 		}
 	}
-	txn, err := s.txnResponse(ctx, &w.write, v, err)
+	txn, err := s.responseAtRate(ctx, &w.write, v, err)
 	switch w.rpc.Method() {
 	case pb.KV_Put_FullMethodName:
 		return putResponse(txn, err)

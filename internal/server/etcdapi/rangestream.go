@@ -35,7 +35,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	begun := false
 	send := func(part *pb.RangeResponse) error {
 		begun = true
-		if err := s.payForPart(stream.Context(), r, part); err != nil {
+		if err := s.payForMessage(stream.Context(), r.Key, r.RangeEnd, part); err != nil {
 			return err
 		}
 		if resumable {

@@ -2,14 +2,15 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
@@ -21,15 +22,9 @@ import (
 )
 
 // This file tells package throttle what each call takes of the rates that an operator has set.
-
-// RatePatience returns how long a call waits for a rate before it is refused. That leaves it half of its time to be served in, or to learn why not.
-func RatePatience(ctx context.Context) time.Duration {
-	const most = 5 * time.Second
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(most, time.Until(deadline)/2)
-	}
-	return most
-}
+//
+// Whatever pays has waited first. A write pays before it is submitted, also for what it will read. A call
+// that changes nothing pays just before its response goes, and a stream before each message.
 
 // chargesUsual is room for a user's rates and two prefixes'.
 const chargesUsual = 6
@@ -44,22 +39,44 @@ func (s *Server) limits() *limit.Table {
 // LimitStats sums up the limits on prefixes and users.
 func (s *Server) LimitStats() [limit.Measures]throttle.Stats { return s.throttle.Stats(s.limits()) }
 
-func awaitRates(ctx context.Context, d throttle.Demand, how throttle.Manner) (paid func(), _ error) {
-	defer grpcserver.CountSince(ctx, grpcserver.Queue, time.Now())
-	ctx, cancel := context.WithTimeout(ctx, RatePatience(ctx))
+// userOf returns whom a call counts for. A call has no user's account if it began before this node knew of its user.
+func (s *Server) userOf(ctx context.Context) string {
+	user := frontend.AccountOf(ctx).User()
+	if user == "" {
+		user, _ = s.userOfCall(ctx)
+	}
+	return user
+}
+
+// awaitRates returns a throttle.Exceeded if the call may not go in good time. A hurried one fails instead of waiting.
+func (s *Server) awaitRates(ctx context.Context, d throttle.Demand, how throttle.Manner) (paid func(), _ error) {
+	if grpcserver.InHurry(ctx) {
+		return nil, grpcserver.ErrWouldWait
+	}
+	if grpcserver.CallOf(ctx).IsWrite && s.CallerOf(ctx).Via != "" {
+		how = throttle.NotAtAll // it would keep the proxy's other clients from their turns, so the proxy does the waiting
+	}
+	now := time.Now()
+	defer grpcserver.CountSince(ctx, grpcserver.Queue, now)
+	ctx, cancel := context.WithDeadline(ctx, requestid.EndOfRatePatience(ctx, now))
 	defer cancel()
 	return d.Await(ctx, how)
 }
 
-// demandOfWrite counts puts and grants. So whatever only deletes has no demand, unless it lists keys too.
+// demandOfWrite counts puts and grants, and the reads of a branch that counts as applied. So whatever only deletes has no demand.
+// A transaction counts by its larger branch, since only the leader knows which will run.
 func (s *Server) demandOfWrite(rates *throttle.Rates, d throttle.Demand, w *write) throttle.Demand {
-	switch c := &w.Command; {
+	switch c, user := &w.Command, w.Caller.Name; {
 	case w.Caller == auth.Node, w.Repeat && s.history.Current().Remembers(w.ID):
 	case c.Kind == store.KindGrant:
-		return rates.Write(d, w.Caller.Name, nil, 0)
-	case c.Kind == store.KindTxn: // by its larger branch, since only the leader knows which will run
+		return rates.Write(d, user, nil, 0)
+	case c.Kind == store.KindTxn:
 		txn := c.Transaction()
-		return s.demandOfOps(rates, d, w.Caller.Name, txn.Success).Or(s.demandOfOps(rates, nil, w.Caller.Name, txn.Failure))
+		success, failure := flattened(txn.Success), flattened(txn.Failure)
+		if rates.OnReads && (slices.ContainsFunc(success, reads) || slices.ContainsFunc(failure, reads) && slices.ContainsFunc(failure, changes)) {
+			w.readAhead = s.demandOfReads(rates, user, success).Or(s.demandOfReads(rates, user, failure))
+		}
+		return append(s.demandOfPuts(rates, d, user, success).Or(s.demandOfPuts(rates, nil, user, failure)), w.readAhead...)
 	}
 	return d
 }
@@ -75,8 +92,8 @@ func flattened(ops []*pb.RequestOp) []*pb.RequestOp {
 	return ops
 }
 
-func (s *Server) demandOfOps(rates *throttle.Rates, d throttle.Demand, user string, ops []*pb.RequestOp) throttle.Demand {
-	for _, op := range flattened(ops) {
+func (s *Server) demandOfPuts(rates *throttle.Rates, d throttle.Demand, user string, ops []*pb.RequestOp) throttle.Demand {
+	for _, op := range ops {
 		if put := op.GetRequestPut(); put != nil && rates.OnWrites {
 			bytes := len(put.Key) + len(put.Value)
 			if put.IgnoreValue { // which logs the value again
@@ -85,36 +102,83 @@ func (s *Server) demandOfOps(rates *throttle.Rates, d throttle.Demand, user stri
 				}
 			}
 			d = rates.Write(d, user, put.Key, bytes)
-		} else if r := op.GetRequestRange(); len(r.GetRangeEnd()) > 0 {
-			d = rates.Read(d, user, r.Key, r.RangeEnd, 0)
 		}
 	}
 	return d
 }
 
-// payForWrite waits for the rates that a write falls under, and spends them. A hurried one fails instead of waiting.
+// readOf returns what an operation's response shows of the keys, or nil.
+func readOf(op *pb.RequestOp) *pb.RangeRequest {
+	if put := op.GetRequestPut(); put.GetPrevKv() {
+		return &pb.RangeRequest{Key: put.Key}
+	} else if deletion := op.GetRequestDeleteRange(); deletion.GetPrevKv() {
+		return &pb.RangeRequest{Key: deletion.Key, RangeEnd: deletion.RangeEnd}
+	}
+	return op.GetRequestRange()
+}
+
+// reads reports whether an operation shows other keys than those that it deletes.
+func reads(op *pb.RequestOp) bool {
+	return op.GetRequestRange() != nil || op.GetRequestPut().GetPrevKv()
+}
+
+func changes(op *pb.RequestOp) bool {
+	return op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil
+}
+
+// estimatedKeysMax bounds the work of demandOfReads for one range, which takes no turn at the processors.
+const estimatedKeysMax = cheapMax * keysPerUnit
+
+// demandOfReads returns about what ops would read now.
+func (s *Server) demandOfReads(rates *throttle.Rates, user string, ops []*pb.RequestOp) (d throttle.Demand) {
+	state := s.history.Current()
+	for _, op := range ops {
+		r := readOf(op)
+		if r == nil {
+			continue
+		}
+		bytes, left := 0, int64(estimatedKeysMax)
+		if r.Limit > 0 {
+			left = min(left, r.Limit)
+		}
+		if !r.CountOnly && len(rates.Read(nil, user, r.Key, r.RangeEnd, 0)) > 0 {
+			_ = state.Ascend(entry.RangeOf(r.Key, r.RangeEnd), func(kv *entry.KeyValue) bool { // a State never fails
+				if bytes += len(kv.Key); !r.KeysOnly {
+					bytes += kv.Value.Len()
+				}
+				left--
+				return left > 0
+			})
+		}
+		d = rates.Read(d, user, r.Key, r.RangeEnd, bytes)
+	}
+	return d
+}
+
+// payForWrite waits for the rates that a write falls under, and spends them.
 func (s *Server) payForWrite(ctx context.Context, w *write) error {
 	rates := s.throttle.Rates()
 	if !rates.OnWrites && !rates.OnReads {
 		return nil
 	}
 	d := s.demandOfWrite(rates, make(throttle.Demand, 0, chargesUsual), w)
-	if !d.MayGo() {
-		if grpcserver.InHurry(ctx) {
-			return grpcserver.ErrWouldWait
-		}
-		how := throttle.AsCall
-		if grpcserver.CallOf(ctx).IsWrite && s.CallerOf(ctx).Via != "" {
-			how = throttle.NotAtAll // it would keep the proxy's other clients from their turns, so the proxy does the waiting
-		}
-		paid, err := awaitRates(ctx, d, how)
-		if err != nil {
-			return s.unlessApplied(ctx, requestid.Refused(codes.ResourceExhausted, err))
-		}
-		defer paid()
+	if d.TryPay() {
+		return nil
+	}
+	paid, err := s.awaitRates(ctx, d, throttle.AsCall)
+	if isExceeded(err) {
+		return s.unlessApplied(ctx, requestid.Refused(codes.ResourceExhausted, err))
+	} else if err != nil {
+		return err
 	}
 	d.Pay()
+	paid()
 	return nil
+}
+
+func isExceeded(err error) bool {
+	_, is := errors.AsType[throttle.Exceeded](err)
+	return is
 }
 
 // unlessApplied returns nil if an earlier copy of the call was applied, so that this one goes on to get its response. Otherwise none ever will be.
@@ -135,101 +199,6 @@ func (s *Server) errorOfVerdict(v store.Result) error {
 	return errorFor(v.Refusal)
 }
 
-// awaitRead waits for the rates of a read, which is paid for once its size is known. A stranger takes no place in their lines.
-func (s *Server) awaitRead(ctx context.Context, d throttle.Demand, isList bool, may rule) (paid func(), err error) {
-	how := throttle.AsCall
-	switch {
-	case len(d) == 0, !isList && d.MayGo():
-		return func() {}, nil
-	case grpcserver.InHurry(ctx):
-		return nil, grpcserver.ErrWouldWait
-	case isList:
-		how = throttle.AsList
-	}
-	if _, _, err := s.authorize(ctx, may); err != nil {
-		return nil, err
-	}
-	if paid, err = awaitRates(ctx, d, how); err != nil {
-		return nil, status.Errorf(codes.ResourceExhausted, "cairn: %v", err)
-	}
-	return paid, nil
-}
-
-func isList(r *pb.RangeRequest) bool { return len(r.RangeEnd) > 0 && r.Limit != 1 && !r.CountOnly }
-
-// readAtRate is readRange for a client's own request.
-func (s *Server) readAtRate(ctx context.Context, r *pb.RangeRequest, synced bool) (*pb.RangeResponse, error) {
-	rates := s.throttle.Rates()
-	if !rates.OnReads {
-		return s.readRange(ctx, r, synced, s.loadToSend)
-	}
-	user := frontend.AccountOf(ctx).User()
-	d := rates.Read(make(throttle.Demand, 0, chargesUsual), user, r.Key, r.RangeEnd, 0)
-	paid, err := s.awaitRead(ctx, d, isList(r), mayRead(r.Key, r.RangeEnd))
-	if err != nil {
-		return nil, err
-	}
-	defer paid()
-	response, err := s.readRange(ctx, r, synced, s.loadToSend)
-	if err == nil && len(d) > 0 {
-		rates.Read(d, user, r.Key, r.RangeEnd, proto.Size(response)).Pay()
-	}
-	return response, err
-}
-
-// queryAtRate is query for a client's own request.
-func (s *Server) queryAtRate(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if rates := s.throttle.Rates(); rates.OnReads {
-		command := store.Command{Kind: store.KindTxn, Txn: r}
-		var d throttle.Demand
-		lists := false
-		for _, op := range flattened(slices.Concat(r.Success, r.Failure)) {
-			if r := op.GetRequestRange(); r != nil {
-				d, lists = rates.Read(d, frontend.AccountOf(ctx).User(), r.Key, r.RangeEnd, 0), lists || isList(r)
-			}
-		}
-		paid, err := s.awaitRead(ctx, d, lists, func(state *store.State, c auth.Caller) auth.Refusal { return state.Authorize(c, &command) })
-		if err != nil {
-			return nil, err
-		}
-		defer paid()
-	}
-	response, err := s.query(ctx, r, serializable(r))
-	s.payForResponse(ctx, r, response)
-	return response, err
-}
-
-// payForResponse counts the keys and values in the response to a transaction, which may be nil.
-func (s *Server) payForResponse(ctx context.Context, r *pb.TxnRequest, response *pb.TxnResponse) {
-	rates := s.throttle.Rates()
-	if !rates.OnReads {
-		return
-	}
-	ops := r.Failure
-	if response.GetSucceeded() {
-		ops = r.Success
-	}
-	for i, answer := range response.GetResponses()[:min(len(response.GetResponses()), len(ops))] {
-		var key, end []byte
-		switch op := ops[i]; {
-		case op.GetRequestTxn() != nil:
-			s.payForResponse(ctx, op.GetRequestTxn(), answer.GetResponseTxn())
-		case op.GetRequestRange() != nil:
-			key, end = op.GetRequestRange().Key, op.GetRequestRange().RangeEnd
-		case op.GetRequestPut().GetPrevKv():
-			key = op.GetRequestPut().Key
-		case op.GetRequestDeleteRange().GetPrevKv():
-			key, end = op.GetRequestDeleteRange().Key, op.GetRequestDeleteRange().RangeEnd
-		}
-		if key != nil {
-			user := frontend.AccountOf(ctx).User()
-			if d := rates.Read(make(throttle.Demand, 0, chargesUsual), user, key, end, 0); len(d) > 0 {
-				rates.Read(d, user, key, end, proto.Size(answer)).Pay()
-			}
-		}
-	}
-}
-
 // payInStream waits until a stream's next message may go, and pays for it.
 func payInStream(ctx context.Context, d throttle.Demand) error {
 	paid, err := d.Await(ctx, throttle.AsStream)
@@ -241,10 +210,10 @@ func payInStream(ctx context.Context, d throttle.Demand) error {
 	return nil
 }
 
-// payForPart is for a RangeStream.
-func (s *Server) payForPart(ctx context.Context, r *pb.RangeRequest, part *pb.RangeResponse) error {
+// payForMessage is for a stream that shows one range.
+func (s *Server) payForMessage(ctx context.Context, key, end []byte, m proto.Message) error {
 	if rates := s.throttle.Rates(); rates.OnReads {
-		return payInStream(ctx, rates.Read(nil, frontend.AccountOf(ctx).User(), r.Key, r.RangeEnd, proto.Size(part)))
+		return payInStream(ctx, rates.Read(nil, s.userOf(ctx), key, end, proto.Size(m)))
 	}
 	return nil
 }
@@ -262,7 +231,7 @@ func (w *watchSender) demandOf(r *watch.Response) throttle.Demand {
 	if end == nil {
 		end = []byte{0}
 	}
-	w.demand = rates.Read(w.demand[:0], w.Account().User(), r.Range.Start, end, bytes)
+	w.demand = rates.Read(w.demand[:0], w.userOf(w.ctx), r.Range.Start, end, bytes)
 	return w.demand
 }
 

@@ -70,7 +70,13 @@ func TestWhichCallsCountAgainstARateAndWhichWaitForIt(t *testing.T) {
 		"a list beside a put":       {limit.ReadBytes, then(clientv3.OpPut("b", ""), list), true, true},
 		"a wider list":              {limit.ReadBytes, clientv3.OpGet("a", clientv3.WithPrefix()), false, false},
 		"a previous value":          {limit.ReadBytes, clientv3.OpDelete("a/k", clientv3.WithPrevKV()), true, false},
-		"a deletion that fails":     {limit.ReadBytes, clientv3.OpTxn(never, []clientv3.Op{clientv3.OpDelete("a/k")}, []clientv3.Op{get}), true, false},
+		"a deletion that fails":     {limit.ReadBytes, clientv3.OpTxn(never, []clientv3.Op{clientv3.OpDelete("a/k")}, []clientv3.Op{get}), true, true},
+		"a swap that loses":         {limit.ReadBytes, clientv3.OpTxn(never, []clientv3.Op{put}, []clientv3.Op{get}), true, true},
+		"a swap that wins":          {limit.ReadBytes, clientv3.OpTxn(nil, []clientv3.Op{put}, []clientv3.Op{get}), false, false},
+		"a get in place of a put":   {limit.ReadBytes, clientv3.OpTxn(nil, []clientv3.Op{get}, []clientv3.Op{put}), true, true},
+		"a get beside a put":        {limit.ReadBytes, then(clientv3.OpPut("b", ""), get), true, true},
+		"a get beside a deletion":   {limit.ReadBytes, then(clientv3.OpDelete("b"), get), true, true},
+		"a put's previous value":    {limit.ReadBytes, clientv3.OpPut("a/k", value, clientv3.WithPrevKV()), true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, ordinary := serve(t), map[limit.Measure]clientv3.Op{limit.WrittenBytes: put, limit.ReadBytes: get}[c.measure]

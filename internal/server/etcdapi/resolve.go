@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -97,7 +98,9 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	if !hasEarlierCopies || errors.Is(err, requestid.ErrPlaceLost) {
 		return err
 	}
-	if _, applied := requestid.AppliedAt(err); applied || errors.Is(err, requestid.ErrOtherSender) { // which speaks only of this copy
+	ofThisCopy := errors.Is(err, requestid.ErrOtherSender) ||
+		requestid.IsOverRate(err) && !requestid.Queues(method) && len(incoming.Values(ctx, requestid.NotLastKey)) > 0
+	if _, applied := requestid.AppliedAt(err); applied || ofThisCopy {
 		return err
 	}
 	state := s.history.Current()

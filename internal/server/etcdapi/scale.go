@@ -50,7 +50,12 @@ func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f
 	}
 	for {
 		sc.weight = 0
-		err := s.listInTurn(ctx, work, func() error { return f(load, sc) })
+		err := s.listInTurn(ctx, work, func() error {
+			if isOutrun, ok := ctx.Value(outrunKey{}).(func() bool); ok && isOutrun() {
+				return errOutrun
+			}
+			return f(load, sc)
+		})
 		switch {
 		case err == nil && sc.room.Bytes() > 0:
 			sc.room.Resize(sc.weight)

@@ -23,11 +23,6 @@ import (
 )
 
 func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return s.txnSince(ctx, r, 0)
-}
-
-// txnSince is Txn with a store.Command's Revision.
-func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int64) (*pb.TxnResponse, error) {
 	ops, err := s.checkTxn(ctx, r)
 	if err != nil {
 		return nil, err
@@ -35,7 +30,7 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	if !requestid.Writes(r) {
 		return s.queryAtRate(ctx, r)
 	}
-	c := store.Command{Kind: store.KindTxn, Txn: r, Revision: revision}
+	c := store.Command{Kind: store.KindTxn, Txn: r}
 	if err := s.checkWritingTxn(ctx, &c, ops); err != nil {
 		return nil, err
 	}
@@ -44,7 +39,7 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 		return nil, err
 	}
 	v, err := s.allowAndCarryOut(ctx, w)
-	return s.txnResponse(ctx, w, v, err)
+	return s.responseAtRate(ctx, w, v, err)
 }
 
 // checkTxn validates any transaction, and returns how many compares and operations it has in all.
@@ -107,7 +102,6 @@ func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err 
 	case err != nil:
 		return nil, readError(err)
 	}
-	s.payForResponse(ctx, r, response)
 	return response, nil
 }
 

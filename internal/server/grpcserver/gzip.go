@@ -109,7 +109,13 @@ func (c *Call) writePacked(size int, pieces [][]byte) error {
 	room.Resize(min(int64(n), room.Bytes()))
 	m := newOutgoing(n, packed)
 	m.prefix[0] = 1
-	return c.write(m)
+	if err := c.write(m); err != nil {
+		return err
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.SentBytes += size - n
+	return nil
 }
 
 // A pile is a buffer that is not copied whole as it grows.

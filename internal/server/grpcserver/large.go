@@ -39,3 +39,10 @@ func (c *Call) Scratch(n int) []byte {
 	c.scratch = getLarge(n) // an earlier one may be in use, and is left to the collector
 	return c.scratch.bytes[:n:n]
 }
+
+// Discard frees what the call keeps for a response that it will not send after all.
+func (c *Call) Discard() {
+	c.scratch = nil
+	c.Keep(nil)
+	c.KeepTurn(nil)
+}

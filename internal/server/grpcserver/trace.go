@@ -22,7 +22,7 @@ const (
 type Trace struct {
 	// Subject is the handler's to set, for a call that Options.Ended is to hear of.
 	Subject                  any
-	ReceivedBytes, SentBytes int // the connection's lock guards them
+	ReceivedBytes, SentBytes int // the connection's lock guards them. What is sent counts as it was before packing.
 	waited                   [waits]atomic.Int64
 }
 

@@ -261,6 +261,9 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 			}
 		}
 	}
+	if ctx.Value(outwaitsKey{}) != nil || len(incoming.Values(ctx, requestid.NotLastKey)) > 0 {
+		fields = append(fields, requestid.NotLastKey, "true")
+	}
 	fields = append(fields, frontend.ClientKey, p.frontend.Client(ctx).Address)
 	if frontend.IsStranger(ctx) {
 		fields = append(fields, frontend.StrangerKey, "true")

@@ -93,7 +93,7 @@ func (c *promptCall) Finish(ctx context.Context) (any, error) {
 		m.monitor.observeCall(m.path, c.began, err)
 		return response, err
 	})
-	response, err := m.respond(ctx, c.request, intercept)
+	response, err := m.respond(outwaiting(ctx), c.request, intercept)
 	c.leave(wasDecided(ctx, err))
 	return m.outwaitRate(ctx, c.request, response, err)
 }

@@ -60,23 +60,36 @@ func (p *Proxy) screen(call *grpcserver.Call, head []byte, size int) error {
 
 // respondInTurn is respond for a put.
 func (m method) respondInTurn(ctx context.Context, request proto.Message, intercept grpc.UnaryServerInterceptor) (any, error) {
-	response, err := m.takeTurn(ctx, request, intercept)
+	response, err := m.takeTurn(outwaiting(ctx), request, intercept)
 	return m.outwaitRate(ctx, request, response, err)
+}
+
+type outwaitsKey struct{}
+
+// outwaiting returns the context for an attempt that outwaitRate follows. A rate's refusal must then leave a caller's own id open.
+func outwaiting(ctx context.Context) context.Context {
+	if call := grpcserver.CallOf(ctx); call.IsWrite && !etcdapi.IsNew(call) {
+		return context.WithValue(ctx, outwaitsKey{}, true)
+	}
+	return ctx
 }
 
 // outwaitRate follows a put's turn. A node refuses at once what is over an operator's rate, so that it does not wait in the room of other callers' puts.
 func (m method) outwaitRate(ctx context.Context, request proto.Message, response any, err error) (any, error) {
-	call := grpcserver.CallOf(ctx)
-	if !requestid.IsOverRate(err) || !call.IsWrite || !etcdapi.IsNew(call) {
+	if !requestid.IsOverRate(err) || !grpcserver.CallOf(ctx).IsWrite {
 		return response, err
 	}
 	const pauseMin, pauseMax = 100 * time.Millisecond, time.Second
-	until := time.Now().Add(etcdapi.RatePatience(ctx))
-	for pause := pauseMin; requestid.IsOverRate(err) && time.Now().Before(until); pause = min(2*pause, pauseMax) {
+	until := requestid.EndOfRatePatience(ctx, time.Now())
+	for pause, isLast := pauseMin, false; requestid.IsOverRate(err) && !isLast; pause = min(2*pause, pauseMax) {
 		if wait.Sleep(ctx, min(pause/2+rand.N(pause/2), time.Until(until))) != nil {
-			break
+			return nil, rpctypes.ErrGRPCTimeout
 		}
-		response, err = m.takeTurn(ctx, request, m.frontend.Intercepted(m.interceptUnary))
+		attempt := ctx
+		if isLast = !time.Now().Before(until); !isLast {
+			attempt = outwaiting(ctx)
+		}
+		response, err = m.takeTurn(attempt, request, m.frontend.Intercepted(m.interceptUnary))
 	}
 	return response, err
 }

@@ -26,6 +26,7 @@ type bucket struct {
 	key
 	throttle *Throttle
 	turn     chan struct{} // is held by the first in the line
+	trying   sync.Mutex    // is held from a call's look at its rates until it has paid
 
 	mu    sync.Mutex // guards the rest
 	bound limit.Bound
@@ -78,6 +79,12 @@ func (b *bucket) isOpen(now float64) bool {
 	defer b.mu.Unlock()
 	debt := b.debt(now)
 	return debt <= 0 && b.waiting == 0 || debt < -burstSeconds/2
+}
+
+func (b *bucket) isBehindBy(seconds float64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.debt(b.throttle.now()) > seconds
 }
 
 // spend needs the lock. The amount was spent so many seconds ago.

@@ -164,6 +164,32 @@ func (d Demand) Pay() {
 	}
 }
 
+// TryPay spends d, and reports true, if the call need not wait.
+func (d Demand) TryPay() bool {
+	if len(d) == 0 {
+		return true
+	}
+	d[0].trying.Lock()
+	defer d[0].trying.Unlock()
+	mayGo := d.MayGo()
+	if mayGo {
+		d.Pay()
+	}
+	return mayGo
+}
+
+// debtSecondsMax is how far what could not be held back may put a rate behind. A call waits no longer than that.
+const debtSecondsMax = 5
+
+// PayRest spends what d, which can no longer wait, takes beyond what was paid for it. A rate that is far
+// behind is spared, so that calls which were under way together cannot shut the others out.
+func (d Demand) PayRest(paid Demand) {
+	for _, c := range paid {
+		d = d.with(c.bucket, -c.amount)
+	}
+	slices.DeleteFunc(d, func(c charge) bool { return c.isBehindBy(debtSecondsMax) }).Pay()
+}
+
 func (c charge) bytes() int64 {
 	if c.measure == limit.WrittenBytes {
 		return c.amount
@@ -178,8 +204,8 @@ type Manner int
 const (
 	// AsCall is refused if too many wait.
 	AsCall Manner = iota
-	// AsList is AsCall for a read that may cost far more than is left. It always takes a turn, or any number could begin before the first had paid.
-	AsList
+	// InTurn is AsCall for a read that learns its cost only afterwards. It always takes a turn, or any number could begin before the first had paid.
+	InTurn
 	// AsStream is never refused.
 	AsStream
 	// NotAtAll is refused in place of waiting.
@@ -194,7 +220,7 @@ func (d Demand) Await(ctx context.Context, how Manner) (paid func(), _ error) {
 	paid = func() {}
 	for i, c := range d {
 		open := c.isOpen(c.throttle.now())
-		if open && (how != AsList || i > 0) {
+		if open && (how != InTurn || i > 0) {
 			continue
 		}
 		paid() // or this rate would hold up callers that only share the last

@@ -209,7 +209,7 @@ func TestListsBeginOneAtATimeButASlowOneHoldsUpNoneForLong(t *testing.T) {
 		var begun atomic.Int64
 		list := func(took time.Duration, bytes int) {
 			d := c.nodes[0].Rates().Read(nil, "", []byte("a/"), []byte("a0"), bytes)
-			if paid, err := d.Await(c.ctx, AsList); err == nil {
+			if paid, err := d.Await(c.ctx, InTurn); err == nil {
 				begun.Add(1)
 				time.Sleep(took)
 				d.Pay()
