@@ -6,8 +6,8 @@
 
 **Cause.** A write was judged by its net growth. The move added nothing, so it passed, and it emptied the reserve for the next put.
 
-**Fix.** In a full store, keys fall into parts: by their longest reserved prefix, and by whether they are places in locks. Each part's growth must fit by itself, and room that is freed in one pays for nothing in another (store/reserve.go).
-So no part outside the reserve ever grows, and a reserved one grows only while it ends within its bound. A deletion still always passes.
+**Fix.** In a full store, keys fall into parts: by their longest reserved prefix, and by whether they are places in locks. Room that is freed in a reserved part pays for nothing elsewhere (store/reserve.go).
+So what lies outside the bounds of the reserve never grows. A deletion still always passes.
 
 **Options that failed, on paper.**
 

@@ -3,8 +3,8 @@ package store
 import "github.com/cairn-kv/cairn/internal/format/entry"
 
 // A full store has a reserve beyond its quota: for key leases, for the places in locks and elections, and for the prefixes
-// that an operator has reserved room for. Each part has its own bound, and room that a write frees in one part pays for
-// nothing in another. Otherwise a key could be put in the reserve and moved out, again and again.
+// that an operator has reserved room for. Each part has its own bound, and room that a write frees in the reserve pays for
+// nothing elsewhere. Otherwise a key could be put in the reserve and moved out, again and again.
 const (
 	// All places together may hold one part in placesShare of Quota.Bytes, or placesBytesMin if that is more.
 	placesShare    = 16
@@ -28,7 +28,9 @@ type part struct {
 	isPlace bool
 }
 
-// fullStoreAdmits reports whether each part that changes add to has room for that.
+var unreserved = part{prefix: -1}
+
+// fullStoreAdmits reports whether changes add nothing but what their parts have room for.
 func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
 	growth, keys := map[part]usage{}, map[part][]byte{}
 	used, limits, places := s.usage(), s.limits, s.places
@@ -44,6 +46,8 @@ func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
 		add(current, growthOf(nil, current))
 		limits, places = limits.Changed(old, current), places+placeBytes(current)-placeBytes(old)
 	}
+	outside := growth[unreserved]
+	delete(growth, unreserved)
 	for p, more := range growth {
 		memoryWithin := func(most float64) bool { return more.memory <= 0 || share(memory, q.MemoryBytes) < most }
 		fits := q.hasRoom(used, more) || p.isPlace && places <= max(q.Bytes/placesShare, placesBytesMin) && memoryWithin(commonMemory)
@@ -52,10 +56,10 @@ func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
 			fits = fits || memoryWithin(reservedMemory) || share(own, q.MemoryBytes) <= ownMemory/float64(limits.Set().Reserves())
 		}
 		if !fits {
-			return false
+			outside = outside.plus(usage{max(more.bytes, 0), max(more.memory, 0)})
 		}
 	}
-	return true
+	return q.hasRoom(used, outside)
 }
 
 // placeBytes returns what kv, which may be nil, takes of the room for places.

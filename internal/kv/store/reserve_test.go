@@ -40,7 +40,8 @@ func TestNoWritesTakeAFullStoreBeyondItsReserve(t *testing.T) {
 					held[key[:strings.LastIndex(key[:len(key)-2], "/")+1]] += keyValueBytes(kv)
 				}
 			}
-			if held[""] > full || held["a/"] > reserves["a/"] || held["a/inner/"] > reserves["a/"] || held["b/"] > reserves["b/"] {
+			over := func(bytes int64, prefix string) int64 { return max(bytes-reserves[prefix], 0) }
+			if held[""]+over(held["a/"], "a/")+over(held["a/inner/"], "a/")+over(held["b/"], "b/") > full {
 				t.Fatalf("seed %d, step %d: a store that was full at %d bytes holds %v", seed, step, full, held)
 			}
 		}
@@ -48,6 +49,14 @@ func TestNoWritesTakeAFullStoreBeyondItsReserve(t *testing.T) {
 			t.Errorf("seed %d: the reserve took only %d writes", seed, added)
 		}
 	}
+}
+
+func TestRoomThatIsFreedOutsideTheReservePaysForAnyKey(t *testing.T) {
+	l, q := newLeader(), Quota{Bytes: 1000}
+	l.follows(t, Quota{}, limitStep{"a reserve", limiting("r/", limit.Reserve, 10, 0), "ok"},
+		limitStep{"far beyond it", ofSize("r/1", 2000), "ok"}, limitStep{"another key", ofSize("junk", 500), "ok"})
+	l.follows(t, q, limitStep{"too much", together(deleting("junk"), ofSize("r/2", 501)), NoSpace.Error()},
+		limitStep{"no more than is freed", together(deleting("junk"), ofSize("r/2", 500)), "ok"})
 }
 
 func TestNobodyElseUsesUpTheMemoryOfAReservedPrefix(t *testing.T) {
