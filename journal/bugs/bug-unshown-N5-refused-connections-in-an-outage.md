@@ -6,7 +6,7 @@
 
 **Cause.** A refused connection counted as the leader's death, so the followers sealed without trying the bucket. A seal cannot be undone.
 
-**Fix.** A refusal spares the trial only while the leader's heads have been coming as often as before: until the last gap between two, or a second if that is more, and half a second have passed. A leader that has resigned or restarted needs none, as before.
+**Fix.** A refusal spares the trial only while the leader's heads have been coming as often as before: until the last gap between two, or a second if that is more, and half a second have passed. It spares it too once the refusals have lasted three seconds: see [seams-1](bug-seams-1-a-restart-after-the-leaders-death-in-an-outage.md). A leader that has resigned or restarted needs none, as before.
 
 | option | why not |
 |---|---|
@@ -17,6 +17,7 @@
 **Still open.**
 
 - The refusal comes within about two seconds of the outage's start, or six on an idle cluster. Nobody can yet know of the outage without a trial.
+- The refusals last for over three seconds.
 - The bucket refuses only listings, and the leader pauses ([tallow-3](bug-tallow-3-a-pause-while-listings-are-refused.md)). The trial would have to list too. Reading the records takes a second trip when the other voter's trial has just changed one, so it needs a new request that only lists. That was not built.
 
 **Tests.** `TestWritesGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage`, busy and idle, failed before, and catches a planted mistake. The two open cases have marked tests beside it.

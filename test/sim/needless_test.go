@@ -13,6 +13,8 @@ func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a refused connection needs no trial in an outage", story: "TestWritesGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage", edits: []edit{
 			{"replication/protocol/trial.go", "m.now < m.nextHeadBy", "true"}}},
+		mistake{name: "a leader that stays dead in an outage is not sealed out", story: "TestATakeoverEndsThoughAVoterRestartsInTheOutageInWhichTheLeaderDied", edits: []edit{
+			{"replication/protocol/trial.go", "v != nil && m.now >= v.since", "false && m.now >= v.since"}}},
 		mistake{name: "a short stall holds a bid back", story: "TestStarvedNodesConfirmWritesThoughPutsOfTheHeadHaveFailed", edits: []edit{
 			{"replication/protocol/lease.go", "m.leader == nil && gap < m.ProgressTimeout", "m.leader == nil && m.put == nil && gap < m.ProgressTimeout"}}},
 	)
@@ -42,6 +44,28 @@ func TestWritesGoOnThoughConnectionsToTheLeaderAreRefusedInAnOutage(t *testing.T
 	for after, idle := range map[time.Duration]bool{3 * second: false, 7 * second: true, 20 * second: false} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) { tell(t, sealPlan(protocol.DefaultOutageLease), refuseConnections(after, idle)) })
 	}
+}
+
+// Only the seals that came before the restart can close the epoch.
+func TestATakeoverEndsThoughAVoterRestartsInTheOutageInWhichTheLeaderDied(t *testing.T) {
+	tell(t, sealPlan(protocol.DefaultOutageLease), func(w *world) {
+		old, heal := w.holder(), refusedPuts(w, nil)
+		w.runFor(5 * second)
+		old.kill()
+		w.runFor(4 * second)
+		rest := w.others(old)
+		other := rest[0]
+		if other.process.permit.HeadEpoch != 0 {
+			other = rest[1]
+		}
+		other.kill()
+		other.start()
+		w.runFor(second)
+		heal()
+		w.runFor(5 * second)
+		w.awaitService(5*second, rest...)
+		old.start()
+	})
 }
 
 func TestWritesGoOnThoughConnectionsToTheLeaderAreRefusedAsAnOutageBegins(t *testing.T) {

@@ -8,7 +8,8 @@ import "math"
 // putting its own record. A read would not do: a bucket may refuse only puts.
 //
 // A holder whose address refuses connections is nearly always dead, and every client waits for its successor. So the
-// trial is left out then, if the holder's own puts of the head have been landing as often as before.
+// trial is left out then, if the holder's own puts of the head have been landing as often as before. It is also left out
+// once the refusals have lasted, since a voter that restarted before the seals would then leave the epoch open.
 //
 // This only delays a takeover, and so does not bear on safety.
 
@@ -41,8 +42,13 @@ func (m *Machine) maySeal() bool {
 	if m.regime() == bucketMode {
 		return true
 	}
-	needsNoTrial := m.sealed >= m.epoch || m.holderStopped() || m.holderGone() && m.now < m.nextHeadBy
+	needsNoTrial := m.sealed >= m.epoch || m.holderStopped() || m.holderGone() && m.trustsRefusals()
 	return needsNoTrial && !m.heirsMayServe() || m.passedTrial() || m.trierPassed()
+}
+
+func (m *Machine) trustsRefusals() bool {
+	v := m.vacancy
+	return m.now < m.nextHeadBy || v != nil && m.now >= v.since+m.quorumPatience()
 }
 
 // expectNextHead is called as a head is adopted, before headSince moves.
