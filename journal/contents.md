@@ -466,7 +466,9 @@ Each is true of the commits that it names.
 - [1340](1340-setting-aside-what-is-not-proved.md) Setting aside what is not proved
 - [1360](1360-what-a-backup-may-delete.md) What a backup may delete
 - [1361](1361-an-undo-that-does-not-guess.md) An undo that does not guess
+- [1362](1362-restores-of-one-backup.md) Restores of one backup
 - [1380](1380-one-guard-for-a-place.md) 1380. One guard for a place in a queue
+- [1400](1400-a-mark-names-the-voters.md) A mark names the voters
 
 ## Bugs
 

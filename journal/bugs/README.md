@@ -541,31 +541,49 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
 - [busy-B2](bug-busy-B2-a-failed-write-went-unnoticed.md) A failed write of a checkpoint went unnoticed
 - [clients-E1](bug-clients-E1-gzip-removed-the-guard-against-etcd.md) With gzip, an etcd behind the balancer confirmed the writes of package `client`
+- [clients-E2](bug-clients-E2-the-package-refused-writes-without-voters.md) Package `client` refused writes that a cluster without voters could take
+- [clients-E3](bug-clients-E3-large-lists-took-a-proxy-past-its-memory.md) Large lists took a proxy past its memory
 - [clients-E5](bug-clients-E5-a-late-campaign-through-a-proxy.md) Through a proxy, a `Campaign` that was given up undid a `Proclaim` or a `Resign`
 - [copies-M1](bug-copies-M1-a-light-node-dropped-the-last-values.md) A full node's disk that was started with --light lost the last copy of a value
 - [copies-M2](bug-copies-M2-a-light-node-dropped-the-last-checkpoint.md) A full node's disk that was started with --light lost the only checkpoint
+- [copies-M3](bug-copies-M3-thinning-dropped-the-way-around-damage.md) The leader thinned out the only way to older history
+- [copies-M4](bug-copies-M4-a-late-put-damaged-a-named-chunk.md) A late put damaged a chunk that the head named
 - [doors-1](bug-doors-1-a-balancers-answer-passed-for-a-refusal.md) Behind nginx, an applied put was reported as refused
 - [doors-2](bug-doors-2-one-answer-from-an-etcd-ended-a-client.md) One answer from an etcd behind the balancer ended a client for good
 - [doors-3](bug-doors-3-proclaim-ignored-the-lease.md) `Proclaim` ignored the lease that it named
+- [doors-4](bug-doors-4-a-closed-node-stayed-locked.md) An embedded node that was closed stayed locked
 - [doors-5](bug-doors-5-a-proxy-behind-nginx-stopped-at-128-streams.md) A proxy behind nginx stopped at 128 watchers
+- [doors-6](bug-doors-6-two-holders-behind-a-balancer-that-retries.md) Behind a balancer that retries, two callers held one lock
+- [doors-7](bug-doors-7-a-long-name-did-not-fit-twice.md) Package `client` could not write as a user with a very long name
 - [drills-2](bug-drills-2-a-wrong-clock-hides-the-backups-lag.md) A wrong clock hid the backup's lag
 - [drills-3](bug-drills-3-a-halted-light-node-named-no-better-one.md) A halted light node could not save the keys, and named no better node
 - [drills-4](bug-drills-4-a-full-backup-never-expires.md) A full backup never freed what had expired
+- [drills-5](bug-drills-5-a-recovery-converted-the-bucket-unasked.md) A recovery converted the bucket under nodes of the old release
 - [drills-6](bug-drills-6-a-wrong-clock-hides-a-change-from-log.md) A wrong clock hid a change from `log --since`
+- [drills-7](bug-drills-7-recover-forgets-a-voter.md) With the head lost, `cairn recover` forgot a voter whose record was damaged or deleted
+- [drills-8](bug-drills-8-a-recovery-loses-the-switch.md) A recovery that lost a live import's switch left a cluster that refused everything
+- [drills-9](bug-drills-9-recover-believes-stale-records.md) `cairn recover` believed records that had been put back
 - [guards-T1](bug-guards-T1-another-client-uses-up-a-reserved-prefix.md) Another client used up a reserved prefix's room
 - [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
 - [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
 - [guards-T4](bug-guards-T4-a-bad-request-of-top-was-quoted-whole.md) Bad requests to `Top` took a node past its memory
 - [guards-T7](bug-guards-T7-keys-on-the-http-port.md) The HTTP port showed keys to users whom a Unix socket kept out
+- [K119](bug-known-K119-a-time-under-a-slightly-wrong-clock.md) `--time` under a clock that is slightly wrong
 - [K120](bug-known-K120-a-copy-without-a-ticket.md) A write of a v0.4.0 client was applied after its compare had failed
 - [K121](bug-known-K121-a-repeated-grant-after-a-snapshot.md) A repeated grant is told that it has a lease which another request made (open)
+- [K122](bug-known-K122-revisions-after-a-lost-ledger.md) Revisions after a lost ledger
 - [known-K123](bug-known-K123-two-false-lines-of-the-status.md) The status showed compacted history as there, and a held lease as lapsed
+- [known-K17](bug-known-K17-a-clone-at-a-new-endpoint.md) Nodes that had crashed served a clone at a new endpoint
+- [K19](bug-known-K19-two-restores-of-one-backup.md) Two restores of one backup could get the same revisions
+- [K20](bug-known-K20-etcd-after-a-live-import.md) Etcd after a live import
 - [K51](bug-known-K51-package-client-passed-on-a-late-ttl.md) Package `client` passed on a TTL that was no longer true
 - [leads-L1](bug-leads-L1-a-wrong-clock-expires-a-young-backup.md) A wrong clock expired a young backup
 - [leads-L2](bug-leads-L2-undo-by-puts-back-a-bad-value-from-before-the-history.md) `undo --by` put back a bad value from before the history
 - [leads-L3](bug-leads-L3-undo-by-puts-back-a-bad-value-after-ignore-value.md) `undo --by` put back a bad value that another user had carried along
 - [leads-L4](bug-leads-L4-undo-by-fails-at-an-older-lost-chunk.md) One lost chunk stopped `undo --by` and `cairn log`
 - [leads-L5](bug-leads-L5-a-backup-during-a-live-import-cannot-be-restored.md) A backup during a live import reported what no restore takes
+- [ledger-2](bug-ledger-2-a-long-flush-interval-slowed-a-repair.md) A long flush interval slowed a repair to a step a minute
+- [ledger-3](bug-ledger-3-a-handover-to-a-node-without-the-bucket.md) A leader that stops hands over to a follower that cannot reach the bucket (open)
 - [operator-G1](bug-operator-G1-expiry-deletes-the-way-around-damage.md) The backup deleted the only way around a damaged snapshot
 - [operator-G2](bug-operator-G2-a-lost-chunk-goes-unreported.md) A backup that had lost a chunk said nothing
 - [operator-G3](bug-operator-G3-an-import-puts-every-write-down-to-root.md) A live import put every write down to root
@@ -573,6 +591,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [operator-G5](bug-operator-G5-a-sound-backup-needs-a-key-that-it-lacks.md) A sound backup needed a key that its run lacked
 - [operator-G6](bug-operator-G6-verify-passes-a-damaged-spare-head.md) `verify` passed a damaged `head.spare`
 - [operator-G7](bug-operator-G7-undo-by-deletes-a-key-after-a-lease-expired.md) `undo --by` deleted a key after a lease had expired
+- [operator-G8](bug-operator-G8-an-interrupted-restore-leaves-a-copy-for-good.md) An interrupted restore left a copy of the data for good
 - [platform-P1](bug-platform-P1-the-way-back-lost-confirmed-writes.md) The upgrade's way back lost confirmed writes after a crash
 - [platform-P2](bug-platform-P2-light-nodes-drop-out-of-a-long-outage.md) Light nodes stop serving early in an outage of the bucket
 - [platform-P3](bug-platform-P3-writes-stop-in-0-s.md) An alert said that writes stop in 0 s, when they could go on for hours
@@ -580,19 +599,28 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [record-A4](bug-record-A4-light-nodes-outvoted-a-quorum.md) Light nodes made a working quorum give way to one voter
 - [replication-R2](bug-replication-R2-an-outage-ended-an-upgrade-early.md) An outage of the bucket ended an upgrade early
 - [replication-R3](bug-replication-R3-unset-in-an-outage-shut-succession.md) Unsetting the outage lease in an outage shut the line of succession
+- [replication-R5](bug-replication-R5-set-replicas-counted-nodes-that-cannot-vote.md) `cairn set replicas` counted nodes that cannot vote
 - [reports-U2](bug-reports-U2-undo-does-nothing-for-a-misspelt-name.md) `undo` did nothing for a misspelt prefix or user
 - [reports-U4](bug-reports-U4-numbers-that-were-misread.md) Numbers that were misread
 - [reports-U5](bug-reports-U5-a-file-system-with-no-size.md) A file system that reports no size counted as full
 - [reports-U7](bug-reports-U7-etcdctls-password-was-ignored.md) `ETCDCTL_PASSWORD` was ignored
 - [reports-U8](bug-reports-U8-the-check-passed-a-rule-that-deletes-the-cluster.md) `cairn check` passed a rule that deletes the cluster
+- [seams-1](bug-seams-1-a-restart-after-the-leaders-death-in-an-outage.md) A restart after the leader's death in an outage kept the cluster down
+- [seams-2](bug-seams-2-a-full-store-refused-writes-that-shrink-it.md) A full store refused writes that made it smaller
+- [storage-S2](bug-storage-S2-a-lost-snapshot-was-not-replaced.md) A quiet cluster did not replace a lost snapshot
+- [stress-X1](bug-stress-X1-one-json-watcher-took-a-node-past-its-memory.md) One JSON watcher took a node past its memory
 - [stress-X2](bug-stress-X2-callers-that-gave-up-kept-a-lock.md) Callers that gave up stayed in the queue, and then held the lock
+- [stress-X5](bug-stress-X5-waiters-took-a-node-past-its-memory.md) Waiters for locks, within `--max-streams`, took a node past its memory
 - [unshown-N1](bug-unshown-N1-one-damaged-write-cost-an-outage.md) One damaged write cost the rest of an outage
+- [unshown-N10](bug-unshown-N10-the-upgrade-cut-off-old-proxies.md) The upgrade's steps cut off every proxy of v0.2.0
+- [unshown-N11](bug-unshown-N11-an-older-head-that-is-put-again.md) A leader that was away went on from an older head that had been put again
 - [unshown-N12](bug-unshown-N12-running-nodes-deleted-their-backlog-for-a-clone.md) Running nodes deleted their backlog for a clone
 - [unshown-N13](bug-unshown-N13-restarted-nodes-dropped-their-log-for-a-clone.md) Restarted nodes dropped their log for a clone
 - [unshown-N2](bug-unshown-N2-ready-nodes-had-no-checkpoint.md) All nodes were ready, and none had a checkpoint
 - [unshown-N3](bug-unshown-N3-a-rotten-checkpoint.md) Only a start noticed that a checkpoint had rotted
 - [unshown-N4](bug-unshown-N4-a-replaced-machine-took-the-last-copy.md) A machine that was switched off took the last copy of a value
 - [unshown-N5](bug-unshown-N5-refused-connections-in-an-outage.md) In an outage, a second of refused connections stopped writes
+- [unshown-N7](bug-unshown-N7-a-quiet-cluster-kept-a-deleted-value.md) A quiet cluster kept a deleted value
 - [unshown-N8 (K141)](bug-unshown-N8-a-starved-node-never-leads.md) A starved node never led, once its bid had failed
 - [unshown-N9 (K142)](bug-unshown-N9-a-restart-during-a-takeover.md) A voter's restart during a takeover stopped the cluster
 - [watches-W1](bug-watches-W1-a-light-node-could-not-replay-an-outage.md) A light node could not replay an outage with `prev_kv`
