@@ -469,6 +469,7 @@ Each is true of the commits that it names.
 - [1362](1362-restores-of-one-backup.md) Restores of one backup
 - [1380](1380-one-guard-for-a-place.md) 1380. One guard for a place in a queue
 - [1400](1400-a-mark-names-the-voters.md) A mark names the voters
+- [1410](1410-whatever-pays-a-rate-has-waited.md) Whatever pays a rate has waited for it
 
 ## Bugs
 

@@ -567,7 +567,10 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
 - [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
 - [guards-T4](bug-guards-T4-a-bad-request-of-top-was-quoted-whole.md) Bad requests to `Top` took a node past its memory
+- [guards-T5](bug-guards-T5-a-watch-escaped-its-users-limit.md) A watch escaped its user's limit, and `cairn top` did not name the user
+- [guards-T6](bug-guards-T6-reads-passed-a-rate-together.md) Reads in transactions all passed a rate together
 - [guards-T7](bug-guards-T7-keys-on-the-http-port.md) The HTTP port showed keys to users whom a Unix socket kept out
+- [guards-T8](bug-guards-T8-small-lists-were-refused.md) Lists were refused for a limit that they hardly used
 - [K119](bug-known-K119-a-time-under-a-slightly-wrong-clock.md) `--time` under a clock that is slightly wrong
 - [K120](bug-known-K120-a-copy-without-a-ticket.md) A write of a v0.4.0 client was applied after its compare had failed
 - [K121](bug-known-K121-a-repeated-grant-after-a-snapshot.md) A repeated grant is told that it has a lease which another request made (open)
@@ -596,6 +599,10 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [platform-P2](bug-platform-P2-light-nodes-drop-out-of-a-long-outage.md) Light nodes stop serving early in an outage of the bucket
 - [platform-P3](bug-platform-P3-writes-stop-in-0-s.md) An alert said that writes stop in 0 s, when they could go on for hours
 - [platform-P4](bug-platform-P4-undo-by-reports-nothing-for-writes-with-no-author.md) `undo --by` found nothing where it could not know
+- [platform-P6](bug-platform-P6-one-writer-starved-the-readers.md) One writer escaped `--read-bytes`, and starved every reader of the prefix
+- [platform-P7](bug-platform-P7-elections-escaped-the-limit-on-reads.md) An election's `Leader` and `Observe` escaped `--read-bytes`
+- [record-A1](bug-record-A1-a-write-with-an-id-did-not-wait.md) Through a proxy, a write with a request id did not wait for its rate
+- [record-A3](bug-record-A3-a-write-waited-one-second.md) With package `client`, a write waited one second for its rate instead of five
 - [record-A4](bug-record-A4-light-nodes-outvoted-a-quorum.md) Light nodes made a working quorum give way to one voter
 - [replication-R2](bug-replication-R2-an-outage-ended-an-upgrade-early.md) An outage of the bucket ended an upgrade early
 - [replication-R3](bug-replication-R3-unset-in-an-outage-shut-succession.md) Unsetting the outage lease in an outage shut the line of succession
@@ -603,6 +610,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [reports-U2](bug-reports-U2-undo-does-nothing-for-a-misspelt-name.md) `undo` did nothing for a misspelt prefix or user
 - [reports-U4](bug-reports-U4-numbers-that-were-misread.md) Numbers that were misread
 - [reports-U5](bug-reports-U5-a-file-system-with-no-size.md) A file system that reports no size counted as full
+- [reports-U6](bug-reports-U6-top-hid-a-reader-in-gzip.md) `cairn top` hid a reader that used gzip
 - [reports-U7](bug-reports-U7-etcdctls-password-was-ignored.md) `ETCDCTL_PASSWORD` was ignored
 - [reports-U8](bug-reports-U8-the-check-passed-a-rule-that-deletes-the-cluster.md) `cairn check` passed a rule that deletes the cluster
 - [seams-1](bug-seams-1-a-restart-after-the-leaders-death-in-an-outage.md) A restart after the leader's death in an outage kept the cluster down
@@ -624,5 +632,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [unshown-N8 (K141)](bug-unshown-N8-a-starved-node-never-leads.md) A starved node never led, once its bid had failed
 - [unshown-N9 (K142)](bug-unshown-N9-a-restart-during-a-takeover.md) A voter's restart during a takeover stopped the cluster
 - [watches-W1](bug-watches-W1-a-light-node-could-not-replay-an-outage.md) A light node could not replay an outage with `prev_kv`
+- [watches-W2](bug-watches-W2-guarded-writes-waited-with-the-losers.md) Writes whose compare held waited in the losers' line
 - [D12](bug-weakened-D12-a-liveness-probe-moved-a-proxy.md) A liveness probe moved a proxy to another cluster
 - [weakened-D7](bug-weakened-D7-a-kill-during-the-last-check.md) The recipes killed a node during its last check of the bucket
