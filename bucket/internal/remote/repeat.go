@@ -134,6 +134,7 @@ func allSilent(attempts []*attempt, limit time.Duration) bool {
 // repeat calls send, and again beside that if it goes silent. It returns when none of those calls is running.
 // Once a copy has failed no more are sent, and the others are awaited only while they move.
 // If it was only throttled, they are awaited to their end: the store is busy, and a retry would add to that.
+// So they are after a conflict, which shows that the store is at work on one of them.
 func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.Context) (T, error)) (none T, _ error) {
 	type result struct {
 		attempt *attempt
@@ -181,7 +182,7 @@ func repeat[T any](ctx context.Context, r *repeater, k kind, send func(context.C
 		case <-poll.C:
 		}
 		switch patience := r.patience(k); {
-		case len(running) == 0, slices.ContainsFunc(failures, isNotThrottling) && allSilent(running, patience):
+		case len(running) == 0, slices.ContainsFunc(failures, isNotBusy) && allSilent(running, patience):
 			return none, verdict(failures, len(running))
 		case len(failures) == 0 && allSilent(running, growth*patience) && bucket.CheckGuard(ctx) == nil && r.grant(k):
 			start(&attempt{isRepeat: true, movedAt: time.Now()})
@@ -194,7 +195,9 @@ func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, bucket.ErrConditionFailed) || errors.Is(err, bucket.ErrNotFound)
 }
 
-func isNotThrottling(err error) bool { return !errors.Is(err, bucket.ErrThrottled) }
+func isNotBusy(err error) bool {
+	return !errors.Is(err, bucket.ErrThrottled) && !errors.Is(err, bucket.ErrConflict)
+}
 
 // verdict returns the error of a call. Its condition has failed only if that of every
 // copy has, since otherwise the object that stood in one's way may be another's.

@@ -64,6 +64,19 @@ func TestAConditionFailsOnlyIfNoCopyCanHaveLanded(t *testing.T) {
 	}
 }
 
+func TestASlowPutIsNotGivenUpBecauseItsOwnCopyConflictsWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := repeat(t.Context(), newRepeater(), putKind(1), func(ctx context.Context) (int, error) {
+			if attemptOf(ctx).isRepeat {
+				return 0, bucket.ErrConflict
+			}
+			return 0, wait.Sleep(ctx, 3*time.Second)
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestDenialsFetchCredentialsAtOnceAndThenSeldom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (

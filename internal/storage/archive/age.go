@@ -46,15 +46,20 @@ func (k *Maintainer) isOlder(ctx context.Context, m head.Manifest, index entry.I
 	}
 	// This is asked at each step, so it must not keep reading indexes.
 	stamp, _ := k.stamps.get(index)
-	for next := index; stamp == (entry.Stamp{}); { // a damaged chunk takes the age of the next sound one
-		chunks, err := k.archive.chunks(ctx, m, func(after, last entry.Position) bool { return after.Index < next && next <= last.Index })
-		if err != nil || len(chunks) == 0 {
-			return false, err
+	holds := func(after, last entry.Position) bool { return after.Index < index && index <= last.Index }
+	for _, pick := range []filter{holds, entriesAfter(index - 1)} { // a damaged chunk takes the age of a later one
+		if stamp == (entry.Stamp{}) {
+			chunks, err := k.archive.chunks(ctx, m, pick)
+			if err == nil {
+				_, stamp, err = k.earlyStamp(ctx, chunks)
+			}
+			if err != nil {
+				return false, err
+			}
 		}
-		if _, stamp, err = k.firstStamp(ctx, chunks); err != nil {
-			return false, err
-		}
-		next = chunks[0].Last.Index + 1
+	}
+	if stamp == (entry.Stamp{}) {
+		return false, nil
 	}
 	k.stamps.add(index, stamp, 1)
 	return stamp.Clock <= k.cutoff(age), nil
@@ -63,11 +68,11 @@ func (k *Maintainer) isOlder(ctx context.Context, m head.Manifest, index entry.I
 // countOlder returns how many of the chunks, from the first, are at least that old.
 func (k *Maintainer) countOlder(ctx context.Context, chunks []head.Chunk, age time.Duration) (int, error) {
 	then := k.cutoff(age)
-	// A binary search, in which a damaged chunk takes the age of the next sound one.
+	// A binary search, in which a damaged chunk takes the age of a later one.
 	older, young := 0, len(chunks)
 	for then >= 0 && older < young {
 		middle := (older + young) / 2
-		i, stamp, err := k.firstStamp(ctx, chunks[middle:young])
+		i, stamp, err := k.earlyStamp(ctx, chunks[middle:young])
 		switch {
 		case err != nil:
 			return 0, err
@@ -80,10 +85,11 @@ func (k *Maintainer) countOlder(ctx context.Context, chunks []head.Chunk, age ti
 	return older, nil
 }
 
-// firstStamp returns the place and the last stamp of the first chunk that is not
-// damaged, or len(chunks).
-func (k *Maintainer) firstStamp(ctx context.Context, chunks []head.Chunk) (int, entry.Stamp, error) {
-	for i, c := range chunks {
+// earlyStamp returns the place and the last stamp of the first chunk or, if that is damaged, of a later one, or else len(chunks).
+// Thousands may be lost, and each try takes requests. So its strides grow, and it stops for a repair, which shares its goroutine.
+func (k *Maintainer) earlyStamp(ctx context.Context, chunks []head.Chunk) (int, entry.Stamp, error) {
+	for i := 0; i < len(chunks); i = max(i+1, min(2*i, len(chunks)-1)) {
+		c := chunks[i]
 		stamp, known := k.stamps.get(c.Last.Index)
 		if !known {
 			var err error
@@ -94,6 +100,9 @@ func (k *Maintainer) firstStamp(ctx context.Context, chunks []head.Chunk) (int, 
 		}
 		if stamp != (entry.Stamp{}) {
 			return i, stamp, nil
+		}
+		if m := k.holder.Head().Manifest; k.archive.Lacks(m) != nil && !k.archive.losses.gaveUp(m) {
+			break
 		}
 	}
 	return len(chunks), entry.Stamp{}, nil

@@ -173,7 +173,7 @@ func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.
 
 // withoutIndexes returns m with its indexes replaced by the chunks that they
 // list, found from a listing and the chunks' own footers. It reaches back to
-// the entry after since.
+// the entry after since or, beside a *DamageError, as far as it can.
 //
 // The bucket also holds chunks that no head ever named. Following the checksum
 // chain back from a position that m vouches for passes over those of other
@@ -188,10 +188,10 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 		start = chunks[0].After
 	}
 	if start.Index > since {
-		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", objname.Folder(objname.ChunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
+		err = &DamageError{fmt.Sprintf("%s*-%016d.*", objname.Folder(objname.ChunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
 	}
 	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
-	return m, nil
+	return m, err
 }
 
 // findChunks identifies every chunk in the bucket that ends after since, and within m's indexes.

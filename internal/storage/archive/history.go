@@ -108,37 +108,54 @@ func (a *Archive) RecordsAt(ctx context.Context, m head.Manifest, revisions []in
 	})
 }
 
+// LostKeys is damage that hides which keys changed, but at no revision after Through.
+type LostKeys struct {
+	error
+	Through int64
+}
+
+func (e *LostKeys) Unwrap() error { return e.error }
+
+func lostThrough(revision int64, err error) error {
+	if !IsDamage(err) {
+		return err
+	}
+	return &LostKeys{err, revision}
+}
+
 // Keys tells yield of every change from revision from through to, without
 // reading a value. It goes through history in a few runs, oldest first, and
 // through each run in key order, so a key may come more than once but its
 // changes come in order. yield must not keep its arguments. After an error,
-// what it was told is true but incomplete.
+// what it was told is true but incomplete. Damage comes as a *LostKeys.
 func (a *Archive) Keys(ctx context.Context, m head.Manifest, from, to int64, yield func(key []byte, changes []Change)) error {
 	if err := checkRetained(m, from, to); err != nil {
 		return err
 	}
 	if inPrelude(m, from) && from <= to {
 		if err := a.Keys(ctx, lastOfPrelude(m), from, from, yield); err != nil {
-			return err
+			return lostThrough(from, err)
 		}
 		from++
 	}
 	want := revisions(from, to)
 	sources, err := a.sources(ctx, m, want)
 	if err != nil {
-		return err
+		return lostThrough(m.Index.Last.Revision, err)
 	}
 	read := func(ctx context.Context, s source) (keyList, error) {
+		end := max(s.index.Last.Revision, s.chunk.Last.Revision)
 		t, err := a.table(ctx, s)
 		if err != nil {
-			return nil, err
+			return nil, lostThrough(end, err)
 		}
-		for _, l := range t.chunks {
+		for _, l := range slices.Backward(t.chunks) {
 			if err := l.check(); err != nil && want(l.After, l.Last) {
-				return nil, err
+				return nil, lostThrough(l.Last.Revision, err)
 			}
 		}
-		return a.keys(ctx, s)
+		keys, err := a.keys(ctx, s)
+		return keys, lostThrough(end, err)
 	}
 	weigh := func(s source) int64 { return 4 * s.keysCost() }
 	return pipeline(ctx, a, sources, weigh, read, func(keys keyList) error {

@@ -195,7 +195,7 @@ func (s *search) inChunks(ctx context.Context, m head.Manifest, wants []want) er
 	layouts, err := s.layouts(ctx, m, holdsAny, nil)
 	if IsDamage(err) {
 		s.opts.Logger.Error("doing without a damaged index", "error", err)
-		if m, err = s.withoutIndexes(ctx, m, m.Floor.Index); err == nil {
+		if m, err = s.withoutIndexes(ctx, m, m.Floor.Index); s.tolerate(err) == nil { // what is lost may be older than all the wants
 			layouts, err = s.layouts(ctx, m, holdsAny, nil)
 		}
 	}

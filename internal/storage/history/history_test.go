@@ -313,6 +313,24 @@ func TestOldRevisionsCanBeReadAgainOnceTheDamageIsMended(t *testing.T) {
 	})
 }
 
+func TestALostChunkRefusesOnlyTheRevisionsBeforeItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		for i := range 40 {
+			n.Put(fmt.Sprint("k", i%3), fmt.Sprint(i))
+			n.Flush()
+		}
+		early, late := n.Chunks()[5], n.Chunks()[37]
+		n.Lose(early)
+		n.Lose(late)
+		n.Restart()
+		if err := read(t, n, late.After.Revision, everything, 10); !errors.As(err, new(*archive.DamageError)) {
+			t.Error(err)
+		}
+		mustRead(t, n, late.Last.Revision, everything, 10)
+	})
+}
+
 func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1})

@@ -330,9 +330,13 @@ func (h *History) loadIndex(ctx context.Context, from int64) error {
 			h.index.shrink(h.options.IndexBytes, newest)
 		})
 	})
-	if damage := new(archive.DamageError); errors.As(err, &damage) {
-		h.options.Logger.Error("older revisions can be watched, but not read", "before", inMemory, "error", err)
-		h.index.cover(inMemory, 0, err)
+	if archive.IsDamage(err) {
+		next := inMemory
+		if lost, ok := errors.AsType[*archive.LostKeys](err); ok && lost.Through >= from {
+			next = min(next, lost.Through+1)
+		}
+		h.options.Logger.Error("older revisions can be watched, but not read", "before", next, "error", err)
+		h.index.cover(next, 0, err)
 		return nil
 	}
 	if err == nil {
