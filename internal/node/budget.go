@@ -33,6 +33,8 @@ const (
 	roomyNodeBytes = 8 << 30
 	// fullSizeBytes is the memory at which clients get all of quota.Defaults.
 	fullSizeBytes = 12 << 30
+	// memoryPerEntryByte allows for the ten or so copies that a node holds of an entry, and for a few entries at once.
+	memoryPerEntryByte = 32
 	// memoryPerStream leaves one client's three quarters of the streams half the memory.
 	// An open stream takes 16 KiB, most of it the stacks of its two goroutines.
 	memoryPerStream = 24 << 10
@@ -110,6 +112,15 @@ func (c *Config) splitMemory() {
 	}
 }
 
+// checkRequestBytes follows splitMemory.
+func (c *Config) checkRequestBytes() error {
+	if needed := memoryPerEntryByte * int64(c.API.MaxRequestBytes); needed > c.MemoryBytes {
+		return fmt.Errorf("--max-request-bytes %d needs --memory-bytes of at least %d, and this node has %d: lower the one, or raise the other",
+			c.API.MaxRequestBytes, needed, c.MemoryBytes)
+	}
+	return nil
+}
+
 // A capacity is what a node has to keep data in.
 type capacity struct{ memoryBytes, diskBytes int64 }
 
@@ -138,7 +149,7 @@ func (c *Config) limitsFor(node capacity, quotaFlag int64) (q store.Quota, backl
 	// Values that do not compress take half as much again in the cache, with its garbage.
 	// The log and the history that was read from the bucket need the rest of the disk.
 	q.Bytes = cmp.Or(quotaFlag, max(node.diskBytes/2, q.MemoryBytes))
-	q.DeletionBytes = max(memoryBytes/32, int64(c.API.MaxRequestBytes))
+	q.DeletionBytes = max(memoryBytes/memoryPerEntryByte, int64(c.API.MaxRequestBytes))
 	return q, cmp.Or(c.budget.backlogGiven, defaultBacklogBytes(memoryBytes))
 }
 

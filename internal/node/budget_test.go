@@ -70,3 +70,13 @@ func TestTheDefaultMemoryIsTheLesserOfTheCgroupsAndTheMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestLimitThatTheMemoryCannotBearIsRefused(t *testing.T) {
+	for requestBytes, fits := range map[int]bool{16 * mib: true, 32 * mib: false} {
+		c := Config{MemoryBytes: 512 * mib}
+		c.API.MaxRequestBytes = requestBytes
+		if err := c.checkRequestBytes(); (err == nil) != fits {
+			t.Errorf("for requests of %d bytes: %v", requestBytes, err)
+		}
+	}
+}
