@@ -25,6 +25,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,11 +36,15 @@ import (
 // draftPrefix begins the names of the puts that are under way. No listing shows them.
 const draftPrefix = ".cairn-put-"
 
+// readerPasses is how often a directory is read without the lock. A name is missed only if it is replaced, and skipped, during each.
+const readerPasses = 3
+
 type store struct {
 	root string
 	// syncFile makes a file's bytes, or a directory's entries, durable.
 	syncFile func(*os.File) error
 	turn     chan struct{} // is full while a call holds the lock or polls it, so that the others queue
+	writes   atomic.Bool   // it has taken the lock in order to write
 	tidied   sync.Once
 	placed   sync.Map // has a placement for each object at the top that this store has put, since any may be named as a landmark
 }
@@ -162,14 +167,26 @@ func (s *store) walk(ctx context.Context, list []bucket.Object, folder, prefix s
 	return list, s.syncNearest(s.path(folder))
 }
 
-// readDir keeps writers out, because some file systems skip a name that is replaced while its directory is read.
-func (s *store) readDir(ctx context.Context, folder string) ([]fs.DirEntry, error) {
-	unlock, err := s.lock(ctx, syscall.LOCK_SH)
-	if err != nil {
-		return nil, err
+// readDir makes up for file systems that skip a name which is replaced while its directory is read. A process that writes
+// keeps the other writers out. One that only reads must never hold them up, even if it is stopped, and reads several times instead.
+func (s *store) readDir(ctx context.Context, folder string) (files []fs.DirEntry, _ error) {
+	if s.writes.Load() {
+		unlock, err := s.lock(ctx, syscall.LOCK_SH)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+		return os.ReadDir(s.path(folder))
 	}
-	defer unlock()
-	return os.ReadDir(s.path(folder))
+	for range readerPasses {
+		more, err := os.ReadDir(s.path(folder))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, more...)
+	}
+	slices.SortFunc(files, func(x, y fs.DirEntry) int { return strings.Compare(x.Name(), y.Name()) })
+	return slices.CompactFunc(files, func(x, y fs.DirEntry) bool { return x.Name() == y.Name() }), nil
 }
 
 // absence returns answer, unless what is missing is the place for the bucket itself.

@@ -45,6 +45,7 @@ func (s *store) put(ctx context.Context, name string, data []byte, cond bucket.C
 	if err != nil {
 		return "", err
 	}
+	s.handOver(draft.Name())
 	tag, err := s.fill(draft, name, data)
 	if err = errors.Join(err, draft.Close()); err == nil {
 		err = s.change(ctx, name, cond, func(target string) error {
@@ -125,6 +126,7 @@ func (s *store) remove(target string) error {
 
 // change calls do with the object's path if cond holds, and lets nobody else write meanwhile.
 func (s *store) change(ctx context.Context, name string, cond bucket.Condition, do func(target string) error) error {
+	s.writes.Store(true)
 	unlock, err := s.lock(ctx, syscall.LOCK_EX)
 	if err != nil {
 		return err
@@ -239,5 +241,17 @@ func (s *store) makeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
+	s.handOver(dir)
 	return s.syncDir(filepath.Dir(dir))
+}
+
+// handOver gives what root has made to the bucket's owner, whose node could not read it otherwise.
+func (s *store) handOver(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if root, err := os.Stat(s.root); err == nil && path != s.root {
+		owner := root.Sys().(*syscall.Stat_t)
+		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // some file systems have no owners
+	}
 }
