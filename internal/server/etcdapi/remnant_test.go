@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -148,5 +149,15 @@ func TestAStrangerKeepsNobodyFromSavingAHaltedNode(t *testing.T) {
 	root := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token)
 	if _, err := must(pb.NewMaintenanceClient(conn).Snapshot(root, &pb.SnapshotRequest{})).Recv(); err != nil {
 		t.Error("while a stranger was being refused, root got", err)
+	}
+}
+
+func TestAHaltedNodeSavesNoKeysWhoseLeasesAreStillEtcds(t *testing.T) {
+	n := haltedNode{Node: apitest.NewNode(t), state: must((&store.Seed{Revision: 1, Source: 3}).State())}
+	n.state, n.record = n.state.Apply(entry.Next(n.state.Position(), 1, entry.Stamp{}, entry.Body{}))
+	_, address := n.Serve(t, n, etcdapi.Options{})
+	stream := must(pb.NewMaintenanceClient(dialFrom(t, 1, address)).Snapshot(t.Context(), &pb.SnapshotRequest{}))
+	if _, err := stream.Recv(); err == nil || !strings.Contains(err.Error(), "follows an etcd") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -69,6 +69,8 @@ func (s *Server) maySave(ctx context.Context, remnant *store.State) error {
 	_, refusal := s.checkAccess(ctx, remnant, rootOnly)
 	if refusal != auth.Allowed {
 		s.options.ObserveDenial(refusal.Stage())
+	} else if remnant.Source().Importing() { // see servedWhileImporting
+		return errImporting
 	}
 	return refusal.Err()
 }
