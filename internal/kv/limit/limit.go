@@ -83,7 +83,7 @@ func ReadSubject(r *codec.Reader) Subject { return Subject{r.Bool(), string(r.By
 // A Bound is the most of one measure. The zero Bound is none.
 type Bound struct {
 	Amount int64
-	// Until, unless it is 0, is the Unix time in milliseconds at which Then takes the place of Amount.
+	// Until, unless it is 0, is the Unix time in milliseconds, by the object store's clock, at which Then takes the place of Amount.
 	Until, Then int64
 }
 
@@ -187,6 +187,16 @@ func ReadChange(r *codec.Reader) *Change {
 		r.Fail("an invalid change to a limit")
 	}
 	return c
+}
+
+// isOutlastedBy reports whether c would end before a temporary bound that it replaces. A Bound has no room to bring that one back.
+func (c *Change) isOutlastedBy(l *Limit, now int64) bool {
+	for m, amount := range c.Amounts {
+		if amount > 0 && c.ForMillis != 0 && l.Bounds[m].Until > now+c.ForMillis {
+			return true
+		}
+	}
+	return false
 }
 
 // applyTo makes the change at a Unix time in milliseconds.

@@ -172,8 +172,9 @@ type Keyspace interface {
 
 // The ways in which a change can fail.
 var (
-	ErrNoLimit = errors.New("there is no such limit")
-	ErrTooMany = errors.New("too many prefixes and users have limits")
+	ErrNoLimit   = errors.New("there is no such limit")
+	ErrOutlasted = errors.New("a temporary limit would replace one that ends later")
+	ErrTooMany   = errors.New("too many prefixes and users have limits")
 )
 
 // Decide returns what a valid change makes of its subject's limit, at a Unix time in milliseconds.
@@ -188,6 +189,8 @@ func (s *Set) Decide(c *Change, keys Keyspace, now int64) (Limit, error) {
 	switch {
 	case l == before && c.OnlyRemoves():
 		return l, ErrNoLimit
+	case c.isOutlastedBy(&before, now):
+		return l, ErrOutlasted
 	case !found && len(s.All()) >= SubjectsMax:
 		return l, ErrTooMany
 	case !l.hasSizes():
@@ -212,10 +215,13 @@ func (l *Limit) countFrom(start []byte, keys Keyspace) {
 	})
 }
 
+// Always is the time from which counting is due. No bound ends so early.
+const Always = 1
+
 // due is NextDue for one limit.
 func (l *Limit) due() (at int64) {
 	if l.Uncounted != "" {
-		return 1
+		return Always
 	}
 	for _, b := range l.Bounds {
 		if b.Until != 0 {

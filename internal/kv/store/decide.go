@@ -85,7 +85,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 	if c := &p.Command; c.Kind == KindJump && v.Refusal == Accepted && c.Revision > s.Revision() {
 		return v, &entry.Body{JumpTo: c.Revision}
 	}
-	if passed, lacks := s.lacksRoom(quota, p.Command.Kind, changes); lacks && v.Refusal == Accepted {
+	if passed, lacks := s.lacksRoom(quota, p.Command.Kind, changes); lacks && v.Refusal == Accepted && (passed != 0 || !quota.admitsNamedLock(s, &p.Command, changes)) {
 		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace, Limit: passed}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
@@ -230,7 +230,7 @@ func (s *State) HousekeepWithin(quota Quota, now entry.Stamp) *entry.Body {
 		fx := effects{floor: floor}
 		return &entry.Body{Effects: fx.append(nil)}
 	}
-	if l, due := s.limits.Set().Due(s, now.Wall); due {
+	if l, due := s.dueLimit(now); due {
 		fx := effects{limits: []limit.Limit{l}}
 		return &entry.Body{Effects: fx.append(nil)}
 	}

@@ -10,10 +10,23 @@ import (
 // Limits returns the limits on prefixes and users, and what those prefixes hold.
 func (s *State) Limits() *limit.Table { return s.limits }
 
+// bucketTime returns the time by the object store's clock, by which limits end. That is the same for all leaders, whatever their own show.
+func bucketTime(now entry.Stamp) int64 { return now.Wall + now.Skew.Milliseconds() }
+
+// dueLimit is limit.Set.Due. A leader that has yet to read the object store's clock ends no bound, but goes on counting.
+func (s *State) dueLimit(now entry.Stamp) (_ limit.Limit, found bool) {
+	if !now.Skew.Known {
+		return s.limits.Set().Due(s, limit.Always)
+	}
+	return s.limits.Set().Due(s, max(bucketTime(now), limit.Always))
+}
+
 func (s *State) changeLimit(c *limit.Change, now entry.Stamp, fx *effects) Refusal {
-	l, err := s.limits.Set().Decide(c, s, now.Wall)
+	l, err := s.limits.Set().Decide(c, s, bucketTime(now))
 	if errors.Is(err, limit.ErrNoLimit) {
 		return KeyNotFound
+	} else if errors.Is(err, limit.ErrOutlasted) {
+		return LeaseExists // a refusal that nodes of every release can decode
 	} else if err != nil {
 		return TooLarge
 	}

@@ -94,7 +94,7 @@ func TestATemporaryBoundEndsAcrossARestoreAndTheLastingOneComesBack(t *testing.T
 	passTo := func(wall int64) {
 		l.load(allKeys(l.State))
 		l.failOver()
-		l.now.Wall = wall
+		l.now.Wall, l.now.Skew.Known = wall, true
 		l.pass(0)
 	}
 	passTo(999)
@@ -104,6 +104,67 @@ func TestATemporaryBoundEndsAcrossARestoreAndTheLastingOneComesBack(t *testing.T
 	if passTo(2000); len(l.limits.Set().All()) != 1 || l.limits.Set().NextDue() != 0 {
 		t.Errorf("left are %+v", l.limits.Set().All())
 	}
+}
+
+func TestAShortBoundDoesNotEraseALongerOne(t *testing.T) {
+	newLeader().follows(t, Quota{}, []limitStep{
+		{"a bound for an hour", limiting("a", limit.Bytes, 20, 3600_000), "ok"},
+		{"one for two seconds", limiting("a", limit.Bytes, 100, 2000), LeaseExists.Error()},
+		{"a key beyond the first", ofSize("a", 21), "a bytes"},
+		{"a short one of another measure", limiting("a", limit.Keys, 5, 2000), "ok"},
+		{"one that lasts as long", limiting("a", limit.Bytes, 30, 3600_000), "ok"},
+		{"a lasting one", limiting("a", limit.Bytes, 40, 0), "ok"},
+		{"a short one in its place", limiting("a", limit.Bytes, 100, 2000), "ok"},
+	}...)
+}
+
+func TestABoundLastsItsTimeWhateverTheLeadersClocksShow(t *testing.T) {
+	const hour, began = 3600_000, 1_800_000_000_000
+	for _, setter := range []int64{-2 * hour, 0, 2 * hour} {
+		for _, ender := range []int64{-2 * hour, 0, 2 * hour} {
+			l := newLeader()
+			lead := func(at, ahead int64, known bool) {
+				l.failOver()
+				if l.now.Wall = at + ahead; known {
+					l.now.Skew = entry.Skew{Seconds: int32(-ahead / 1000), Known: true}
+				}
+				l.pass(0)
+			}
+			clocks := fmt.Sprintf("with clocks that are %d and %d hours ahead, ", setter/hour, ender/hour)
+			lead(began, setter, true)
+			l.follows(t, Quota{}, limitStep{"the bound", limiting("a", limit.Bytes, 10, hour), "ok"})
+			lead(began+1, ender, false)
+			lead(began+hour-1, ender, true)
+			l.follows(t, Quota{}, limitStep{clocks + "just before the end", ofSize("a", 11), "a bytes"})
+			lead(began+hour, ender, true)
+			l.follows(t, Quota{}, limitStep{clocks + "at the end", ofSize("a", 11), "ok"})
+		}
+	}
+}
+
+func TestAFullStoreLetsAStockClientTakeALockUnderItsOwnName(t *testing.T) {
+	l, q, full := newLeader(), Quota{Bytes: 1000}, NoSpace.Error()
+	lock := func(key, value string, lease int64) Command {
+		c := putLeased(key, value, lease)
+		c.Txn.Compare = []*pb.Compare{{Key: []byte(key), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}}
+		return c
+	}
+	l.follows(t, q, []limitStep{
+		{"most", ofSize("junk/1", 900), "ok"},
+		{"the rest", ofSize("junk/2", 900), "ok"},
+		{"a lease", grant(10, 60), "ok"},
+		{"a lock", lock("/locks/job", "holder", 10), "ok"},
+		{"a key that would stay", lock("/locks/other", "holder", 0), full},
+		{"a large one", lock("/locks/other", strings.Repeat("x", placeBytesMax), 10), full},
+		{"a larger value under the lock", putLeased("/locks/job", "another holder", 10), full},
+	}...)
+	// Neither more locks nor taking their leases off gets any further.
+	for i := 0; l.outcome(q, lock(fmt.Sprint("/locks/", i), strings.Repeat("x", 4000), 10)) == "ok"; i++ {
+		if l.outcome(q, put(fmt.Sprint("/locks/", i), strings.Repeat("x", 4000))); l.Bytes() > q.Bytes+placesBytesMin {
+			t.Fatalf("locks have taken the store to %d bytes", l.Bytes())
+		}
+	}
+	l.follows(t, q, limitStep{"a place, which has room of its own", putLeased("election/a", strings.Repeat("x", 4000), 10), "ok"})
 }
 
 func TestOnlySoManySubjectsMayHaveLimits(t *testing.T) {

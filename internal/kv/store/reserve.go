@@ -1,6 +1,13 @@
 package store
 
-import "github.com/cairn-kv/cairn/internal/format/entry"
+import (
+	"bytes"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
 
 // A full store has a reserve beyond its quota: for key leases, for the places in locks and elections, and for the prefixes
 // that an operator has reserved room for. Each part has its own bound, and room that a write frees in the reserve pays for
@@ -50,7 +57,7 @@ func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
 	delete(growth, unreserved)
 	for p, more := range growth {
 		memoryWithin := func(most float64) bool { return more.memory <= 0 || share(memory, q.MemoryBytes) < most }
-		fits := q.hasRoom(used, more) || p.isPlace && places <= max(q.Bytes/placesShare, placesBytesMin) && memoryWithin(commonMemory)
+		fits := q.hasRoom(used, more) || p.isPlace && places <= q.placesBytes() && memoryWithin(commonMemory)
 		for use := range limits.WithinReserves(keys[p]) {
 			own := 2*use.Bytes + use.Keys*(keyOverheadBytes+attachmentOverheadBytes) // as if each key had a lease, and so a copy
 			fits = fits || memoryWithin(reservedMemory) || share(own, q.MemoryBytes) <= ownMemory/float64(limits.Set().Reserves())
@@ -60,6 +67,23 @@ func (q Quota) fullStoreAdmits(s *State, changes []entry.KeyValue) bool {
 		}
 	}
 	return q.hasRoom(used, outside)
+}
+
+func (q Quota) placesBytes() int64 { return max(q.Bytes/placesShare, placesBytesMin) }
+
+// admitsNamedLock reports whether c takes a lock as the clients of Python and npm do, and has room. They put a small leased key if
+// there is none. That is afterwards a key like any other, so the bound is on the whole store, but for the places.
+func (q Quota) admitsNamedLock(s *State, c *Command, changes []entry.KeyValue) bool {
+	if q.DiskFull || c.Kind != KindTxn || len(changes) != 1 {
+		return false
+	}
+	kv := &changes[0]
+	isAbsent := func(c *pb.Compare) bool {
+		return c.Target == pb.Compare_CREATE && c.Result == pb.Compare_EQUAL && c.GetCreateRevision() == 0 && bytes.Equal(c.Key, kv.Key)
+	}
+	after := s.usage().plus(growthOf(nil, kv))
+	return kv.Lease != 0 && kv.Version == 1 && keyValueBytes(kv) <= placeBytesMax && !isPlace(kv) && slices.ContainsFunc(c.Transaction().Compare, isAbsent) &&
+		(q.Bytes <= 0 || after.bytes-s.places <= q.Bytes+q.placesBytes()) && share(after.memory, q.MemoryBytes) < commonMemory
 }
 
 // placeBytes returns what kv, which may be nil, takes of the room for places.

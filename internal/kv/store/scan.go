@@ -46,16 +46,13 @@ func (sc *Scan) Run(txn *pb.TxnRequest) {
 			continue
 		}
 		base.keys.ascend(entry.RangeOf(c.Key, c.RangeEnd), func(kv *entry.KeyValue) bool {
-			if sc.lacks = lacksOperand(kv, c); !sc.lacks && !compare(kv, c) {
+			holds, known := compareAtHand(kv, c)
+			if sc.lacks = !known; known && !holds {
 				sc.witness = bytes.Clone(kv.Key)
 			}
 			return !sc.lacks && sc.witness == nil
 		})
 	}
-}
-
-func lacksOperand(kv *entry.KeyValue, c *pb.Compare) bool {
-	return c.Target == pb.Compare_VALUE && !kv.Value.IsPlain()
 }
 
 // Note is told of each entry that follows the Scan's state.
@@ -106,11 +103,12 @@ func (sc *Scan) In(s *State, txn *pb.TxnRequest, keys int) Ranges {
 			return RangesFail
 		}
 		for _, key := range suspects {
-			switch kv := s.Get(key); {
+			kv := s.Get(key)
+			switch holds, known := compareAtHand(kv, c); {
 			case kv == nil || !isInRangeOf(c, key):
-			case lacksOperand(kv, c):
+			case !known:
 				return RangesUnknown
-			case !compare(kv, c):
+			case !holds:
 				return RangesFail
 			}
 		}

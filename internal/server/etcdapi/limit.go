@@ -29,6 +29,8 @@ func (o operatorService) changeLimit(ctx context.Context, r operator.LimitChange
 	switch v, err := o.write(ctx, store.Command{Kind: store.KindLimit, Limit: c}); {
 	case v.Refusal == store.KeyNotFound:
 		return throttle.Report{}, status.Errorf(codes.NotFound, "cairn: %v has no such limit", c.Subject)
+	case v.Refusal == store.LeaseExists:
+		return throttle.Report{}, status.Errorf(codes.FailedPrecondition, "cairn: %v has a temporary limit that ends later, and could not come back: give a --for that outlasts it, or first replace or remove it", c.Subject)
 	case v.Refusal == store.TooLarge:
 		return throttle.Report{}, status.Errorf(codes.FailedPrecondition, "cairn: %d prefixes and users have limits already, which is the most", limit.SubjectsMax)
 	case err != nil:

@@ -167,7 +167,10 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.meter, s.slowLog, s.operator = cmp.Or(o.Meter, activity.NewMeter()), activity.NewSlowLog(), newOperatorService(s)
 	s.throttle = cmp.Or(o.Throttle, throttle.New())
-	s.throttle.Follow(func() *limit.Set { return s.limits().Set() })
+	s.throttle.Follow(throttle.Source{
+		Limits:       func() *limit.Set { return s.limits().Set() },
+		IsLeaderless: func() bool { c := s.backend.Cluster(); return c.Leader == 0 || c.ReadOnly },
+	})
 	s.Frontend = frontend.New(frontend.Options{
 		MaxRequestBytes: o.MaxRequestBytes, WriteTimeout: o.WriteTimeout, Limits: o.Limits, Zone: o.Zone, Loop: true,
 		TLS: o.TLS, ClientCertAuth: o.ClientCertAuth, Exposed: o.Exposed, AdmitStrangers: o.AdmitStrangers,

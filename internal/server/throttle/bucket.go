@@ -29,7 +29,8 @@ type bucket struct {
 	trying   sync.Mutex    // is held from a call's look at its rates until it has paid
 
 	mu    sync.Mutex // guards the rest
-	bound limit.Bound
+	given limit.Bound
+	bound limit.Bound // is given, or what follows it
 	// paidAt is when all that has been spent is made up for, in the throttle's seconds.
 	paidAt       float64
 	waiting      int
@@ -48,6 +49,12 @@ type key struct {
 func (b *bucket) setBound(bound limit.Bound) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.given = bound
+	b.enforce(bound)
+}
+
+// enforce needs the lock.
+func (b *bucket) enforce(bound limit.Bound) {
 	if bound.Amount != b.bound.Amount {
 		b.paidAt = -burstSeconds
 	}
@@ -56,9 +63,13 @@ func (b *bucket) setBound(bound limit.Bound) {
 
 // debt returns the seconds until a call may go, if it is the first in the line. It needs the lock.
 func (b *bucket) debt(now float64) float64 {
-	// The leader ends a bound, but a node may be without one.
-	if b.paidAt > now && b.bound.Until != 0 && time.Now().UnixMilli() >= b.bound.Until {
-		b.bound, b.paidAt = limit.Bound{Amount: b.bound.Then}, -burstSeconds
+	// The leader ends a bound. A node goes by its own clock, which may be wrong, only while it has none.
+	if b.given.Until != 0 && (b.paidAt > now || b.bound != b.given) {
+		if time.Now().UnixMilli() >= b.given.Until && b.throttle.source.Load().IsLeaderless() {
+			b.enforce(limit.Bound{Amount: b.given.Then})
+		} else {
+			b.enforce(b.given)
+		}
 	}
 	if b.paidAt > now {
 		b.noteNews()

@@ -17,7 +17,7 @@ import (
 // A Throttle is one node's accounts.
 type Throttle struct {
 	began  time.Time
-	limits atomic.Pointer[func() *limit.Set]
+	source atomic.Pointer[Source]
 	rates  atomic.Pointer[Rates]
 	update sync.Mutex    // is held while rates is replaced
 	spent  chan struct{} // says that there is something to tell
@@ -27,13 +27,21 @@ type Throttle struct {
 // New returns a Throttle that has no limits until it is told to Follow them.
 func New() *Throttle {
 	t := &Throttle{began: time.Now(), spent: make(chan struct{}, 1)}
-	t.Follow(func() *limit.Set { return nil })
+	t.Follow(Source{Limits: func() *limit.Set { return nil }})
 	t.rates.Store(new(Rates))
 	return t
 }
 
-// Follow says where to find the present limits. That is asked for every call.
-func (t *Throttle) Follow(limits func() *limit.Set) { t.limits.Store(&limits) }
+// A Source is where a node's limits come from.
+type Source struct {
+	// Limits returns the present ones. It is asked for every call.
+	Limits func() *limit.Set
+	// IsLeaderless reports whether the node may never hear that a limit has ended.
+	IsLeaderless func() bool
+}
+
+// Follow says where to find the limits.
+func (t *Throttle) Follow(s Source) { t.source.Store(&s) }
 
 func (t *Throttle) now() float64 { return time.Since(t.began).Seconds() }
 
@@ -48,7 +56,7 @@ type Rates struct {
 
 // Rates returns the accounts of the present limits.
 func (t *Throttle) Rates() *Rates {
-	limits := *t.limits.Load()
+	limits := t.source.Load().Limits
 	if r := t.rates.Load(); r.set == limits() {
 		return r
 	}

@@ -24,6 +24,8 @@ type cluster struct {
 	table   atomic.Pointer[limit.Table]
 	cutOff  atomic.Bool // node 0 hears nothing
 	letters atomic.Int64
+
+	hasLeader atomic.Bool
 }
 
 type peers struct {
@@ -56,7 +58,7 @@ func inCluster(t *testing.T, nodes int, test func(*cluster)) {
 			c.nodes = append(c.nodes, New())
 		}
 		for i, node := range c.nodes {
-			node.Follow(func() *limit.Set { return c.table.Load().Set() })
+			node.Follow(Source{func() *limit.Set { return c.table.Load().Set() }, func() bool { return !c.hasLeader.Load() }})
 			c.tasks.Go(func() { node.Run(ctx, peers{c, i}) })
 		}
 		defer c.tasks.Wait()
@@ -182,6 +184,20 @@ func TestAWaitEndsWithItsLimitOrNamesIt(t *testing.T) {
 		}
 		if took, err := behindDebt(limit.Bound{Amount: 2, Until: time.Now().UnixMilli() + 3000}, func() {}); took != 3*time.Second || err != nil {
 			t.Errorf("with no leader to end it, after %v: %v", took, err)
+		}
+	})
+}
+
+func TestANodeWhoseClockIsAheadKeepsALimitWhileItHasALeader(t *testing.T) {
+	inCluster(t, 1, func(c *cluster) {
+		c.limit(alice, limit.WrittenBytes, limit.Bound{Amount: 1, Until: time.Now().Add(-time.Hour).UnixMilli()})
+		for _, hasLeader := range []bool{true, false, true} {
+			c.hasLeader.Store(hasLeader)
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			if err := errors.Join(c.write(ctx, 0, "alice", "k", 1<<30), c.write(ctx, 0, "alice", "k", 1)); (err != nil) != hasLeader {
+				t.Errorf("with a leader: %v, the writes get %v", hasLeader, err)
+			}
+			cancel()
 		}
 	})
 }

@@ -213,21 +213,22 @@ func TestAListKeepsItsViewAndItsValuesOnEveryNodeThroughAPause(t *testing.T) {
 	}
 }
 
-func TestOtherNodesLetGoOfAListThatHasEndedOrStaysAway(t *testing.T) {
-	for ends, after := range map[bool]time.Duration{true: 31 * time.Second, false: 121 * time.Second} {
+func TestEveryNodeAwaitsAListForTwoMinutesThoughAnotherOfItsRevisionEnds(t *testing.T) {
+	for _, anotherEnds := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			p := startPair(t, historytest.Options{})
 			p.write(100, 1000, nil)
 			revision := beginListAt(p.full.History, p.other.History)
-			if p.write(100, 1000, nil); ends {
+			if p.write(100, 1000, nil); anotherEnds {
+				p.full.History.NotePage(revision, true)
 				p.full.History.NotePage(revision, false)
 				p.other.History.HearOfLists(p.full.History.TakeListNews())
 			}
-			if !p.other.History.HasView(revision) {
-				t.Error("it has no view")
+			if time.Sleep(110 * time.Second); !p.other.History.HasView(revision) || !p.full.History.HasView(revision) {
+				t.Errorf("another list has ended: %v, and a node has lost the view", anotherEnds)
 			}
-			if time.Sleep(after); p.other.History.HasView(revision) || p.full.History.HasView(revision) {
-				t.Errorf("a view outlasts %v", after)
+			if time.Sleep(11 * time.Second); p.other.History.HasView(revision) || p.full.History.HasView(revision) {
+				t.Error("a view outlasts two minutes")
 			}
 		})
 	}

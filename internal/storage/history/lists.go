@@ -29,10 +29,14 @@ type ListNews struct{ GoOn, Ended []int64 }
 
 // listState is a tenure's part in this.
 type listState struct {
-	awaitedUntil time.Time // is zero unless a list has more to come
-	toldAt       time.Time
-	elsewhere    bool // only other nodes have read it lately
+	awaitedUntil time.Time // is zero unless a list has had more to come
+	// ended says that the last news was of a list's end. Others may share the view, so that only makes it the first to give way.
+	ended     bool
+	toldAt    time.Time
+	elsewhere bool // only other nodes have read it lately
 }
+
+func (l *listState) awaitNextPage() { l.awaitedUntil, l.ended = time.Now().Add(listPauseMax), false }
 
 // listedViews are states that lists of the present have begun on, in the order of their revisions.
 type listedViews struct {
@@ -85,7 +89,7 @@ func (h *History) KeepForNextPage(state *store.State, first bool) {
 	p.used, p.elsewhere = time.Now(), false
 }
 
-// NotePage follows each page of a list. Until the last, its view may be idle for listPauseMax, and the other nodes keep it too.
+// NotePage follows each page of a list. Its view may then be idle for listPauseMax, and the other nodes keep it too.
 func (h *History) NotePage(revision int64, more bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -96,11 +100,10 @@ func (h *History) NotePage(revision int64, more bool) {
 	switch {
 	case p == nil:
 	case more:
-		p.awaitedUntil = time.Now().Add(listPauseMax)
+		p.awaitNextPage()
 		h.tellOfList(&p.tenure, revision)
-	default:
-		p.toldAt = p.awaitedUntil // whoever told the others, they await it too
-		p.awaitedUntil = time.Time{}
+	case !p.ended:
+		p.toldAt, p.ended = p.awaitedUntil, true // whoever told the others, they await it too
 		h.tellOfEnd(&p.tenure, revision)
 	}
 }
@@ -143,9 +146,8 @@ func (h *History) HearOfLists(news ListNews) {
 	defer h.mu.Unlock()
 	for _, revision := range news.Ended[:min(len(news.Ended), newsMax)] {
 		if p := h.listed.find(revision); p != nil {
-			p.awaitedUntil = time.Time{}
+			p.ended = true
 		}
-		h.listed.ahead = slices.DeleteFunc(h.listed.ahead, func(r int64) bool { return r == revision })
 	}
 }
 
@@ -160,11 +162,13 @@ func (h *History) keepForOthers(revision int64) {
 	case p != nil:
 		elsewhere := p.elsewhere || time.Since(p.used) > tellInterval
 		p.use()
-		p.elsewhere, p.awaitedUntil = elsewhere, time.Now().Add(listPauseMax)
+		p.elsewhere = elsewhere
+		p.awaitNextPage()
 	default:
 		if state := h.recentState(revision); state != nil {
 			p = h.list(state)
-			p.elsewhere, p.awaitedUntil = true, time.Now().Add(listPauseMax)
+			p.elsewhere = true
+			p.awaitNextPage()
 		}
 	}
 }

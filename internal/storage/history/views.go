@@ -53,10 +53,12 @@ func (t *tenure) abandoned(now time.Time) bool {
 	return now.Sub(t.used) > keptViewIdle && now.After(t.awaitedUntil)
 }
 
+func (t *tenure) isLikelyOver(now time.Time) bool { return t.ended && now.Sub(t.used) > keptViewIdle }
+
 // expectedEnd expects a view to be read for as long again as it has been. So short reads of other revisions do not displace a long list between two pages.
 func (t *tenure) expectedEnd() time.Time {
 	end := t.used.Add(min(t.used.Sub(t.began), keptViewIdle))
-	if !t.awaitedUntil.IsZero() {
+	if !t.awaitedUntil.IsZero() && !t.ended {
 		end = end.Add(keptViewIdle)
 	}
 	return end
@@ -123,10 +125,14 @@ func (h *History) tenures() (all []*tenure) {
 	return all
 }
 
-// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose. Other nodes' lists come next, and first pages last.
+// rank puts first the tenures that are being read, and of those the oldest, which have the most to lose. Other nodes' lists come next, then first pages, and last those whose lists have probably ended.
 func rank(all []*tenure, now time.Time) []*tenure {
 	slices.SortFunc(all, func(a, b *tenure) int {
-		switch {
+		switch aIsOver, bIsOver := a.isLikelyOver(now), b.isLikelyOver(now); {
+		case aIsOver && !bIsOver:
+			return 1
+		case bIsOver && !aIsOver:
+			return -1
 		case a.first && !b.first:
 			return 1
 		case b.first && !a.first:
