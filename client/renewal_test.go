@@ -31,7 +31,7 @@ func (s slowStream) RecvMsg(m any) error {
 func TestALeaseLastsItsTTLFromWhenTheClientPassesOnASlowAnswer(t *testing.T) {
 	t.Parallel()
 	const delay = 900 * time.Millisecond
-	for _, slowAnswers := range []int32{1, 100} {
+	for _, slowAnswers := range []int32{2, 100} {
 		node := apitest.NewNode(t)
 		_, address := node.Serve(t, node, etcdapi.Options{})
 		var answers atomic.Int32

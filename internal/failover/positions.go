@@ -83,9 +83,12 @@ type keepAlivePosition struct {
 	unanswered []proto.Message
 	sentAt     []time.Time // of each
 	bytes      int
-	holds      bool // its caller is the holder, which counts a TTL from when it is given that
-	askedAgain bool // for lateness, since all were last answered
+	holds      bool      // its caller is the holder, which counts a TTL from when it is given that
+	lateSince  time.Time // when an answer was first late, or zero if none has been since all were answered
 }
+
+// Late answers are asked for again for lateMax, or a quarter of their TTL if that is less. A node takes as long before it shortens one.
+const lateMax = 2 * time.Second
 
 // errAnswerLate has the renewals sent again, to the same node.
 var errAnswerLate = status.Error(codes.Unavailable, "cairn: the answer to a renewal was too long on its way")
@@ -103,8 +106,10 @@ func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 func (p *keepAlivePosition) receive(m any) (bool, error) {
 	if r, ok := m.(*pb.LeaseKeepAliveResponse); ok && p.holds && r.TTL > 0 && p.waiting() {
 		late := int64(max(time.Since(p.sentAt[0])-extension.AllowanceOf(r)+time.Second-1, 0) / time.Second)
-		if late > 0 && !p.askedAgain || late >= r.TTL {
-			p.askedAgain = true
+		if late > 0 && p.lateSince.IsZero() {
+			p.lateSince = time.Now()
+		}
+		if late >= r.TTL || late > 0 && time.Since(p.lateSince).Seconds() < min(lateMax.Seconds(), float64(r.TTL)/4) {
 			return false, errAnswerLate
 		}
 		r.TTL -= late
@@ -118,7 +123,9 @@ func (p *keepAlivePosition) answered() {
 		p.bytes -= retainedBytes(p.unanswered[0])
 		p.unanswered[0], p.unanswered, p.sentAt = nil, p.unanswered[1:], p.sentAt[1:]
 	}
-	p.askedAgain = p.askedAgain && p.waiting()
+	if !p.waiting() {
+		p.lateSince = time.Time{}
+	}
 }
 
 func (p *keepAlivePosition) interrupt(error) error { return nil }

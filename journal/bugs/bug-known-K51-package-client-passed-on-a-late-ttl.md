@@ -6,7 +6,7 @@
 
 **Cause.** A holder counts from when it gets the answer, and a node allows 200 ms for the way.
 
-**Fix.** A node that has held a renewal says for how long, as the answer's allowance. The package times the round trip. Beyond the allowance it renews again, and if that is slow too it takes the excess off the TTL. It never turns a live lease's TTL into 0.
+**Fix.** A node that has held a renewal says for how long, as the answer's allowance. The package times the round trip. Beyond the allowance it renews again, and if the answers are still late after two seconds, or a quarter of the TTL, it takes the excess off the TTL. It never turns a live lease's TTL into 0.
 
 **Options and wrong guesses.** To take off the whole round trip was tried before, and ended leases that a node had held through a failover. To renew again without an allowance would double the renewals just when the leader is slow.
 
@@ -14,4 +14,8 @@
 
 **Tests.** `TestALeaseLastsItsTTLFromWhenTheClientPassesOnASlowAnswer` in client failed before. `TestARenewalThatItsNodeHeldKeepsItsTTL` is the case that sank the earlier attempt.
 
-**Cost.** A look at the clock for each renewal, at both ends. On a path whose round trip is always over half a second, each renewal is sent twice and is told a second less. A node of v0.5.0 names no allowance, so the same goes for what it holds that long.
+**Cost.** A look at the clock for each renewal, at both ends. On a path whose round trip is always over half a second, each renewal is repeated for those two seconds, and is then told a second less. A node of v0.5.0 names no allowance, so the same goes for what it holds that long.
+
+**A test that changed.** The first version shortened the second late answer, and `TestRoutesRideOutARandomMixOfFaults` was told 19 s of 20 on starved cores. Two slow round trips in a row are too ordinary, hence the two seconds.
+A shorter TTL is still right if the way stays slow for longer, since the client cannot tell in which direction. So the bare stream in test/faults/load now allows one on the package's routes alone,
+if its own clock shows over 2.5 s, and by no more than that time. It still records the whole TTL, which the lease must last.

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"math/rand/v2"
-
-	"github.com/cairn-kv/cairn/internal/kv/auth"
-)
+import "github.com/cairn-kv/cairn/internal/kv/auth"
 
 // With users, each has their own request ids. This file has the cases in which one user's record speaks for another.
 //
@@ -80,8 +76,8 @@ func (s *State) CheckUnapplied(id RequestID) error {
 	return nil
 }
 
-// NewMark returns a Digest for a copy under a private id, which no other copy has.
-func NewMark() Digest { return Digest(rand.Uint64()) | 2 | digestPrivate }
+// MarkOf makes, of random bits, a Digest for a copy under a private id, which no other copy has.
+func MarkOf(bits uint64) Digest { return Digest(bits) | 2 | digestPrivate }
 
 // HasMark reports whether the verdict that s remembers for id is that of the copy with this mark. A verdict alone does not show that.
 func (s *State) HasMark(id RequestID, mark Digest) bool {

@@ -64,7 +64,7 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 		// The write of a call without a request id outlasts it, so that there is no place that we don't know of.
 		writing := ctx
 		if !stays {
-			writing, p.mark = withPlaceID(context.WithoutCancel(ctx), placeID, state.Revision()), store.NewMark()
+			writing, p.mark = withPlaceID(context.WithoutCancel(ctx), placeID, state.Revision()), store.MarkOf(mathrand.Uint64())
 		}
 		id, _, _ := requestid.Attached(writing) // the write refuses a malformed one
 		caller, refusal := q.checkAccess(ctx, state, anyUser)
