@@ -2,19 +2,17 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/storage/checkpoint"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 // A light process may start on the disk of a full one, whose checkpoint and values may be the last copies. It has then
 // *inherited* them: it keeps them, and stops as carefully as a full node, until it has read the whole state from the bucket.
-// The checkpoint's folder marks such a disk, even if it is empty.
 
 const (
 	// inheritedLeases is how long it keeps them in any case. It may be a voter that has crashed, and be needed again.
@@ -23,16 +21,14 @@ const (
 	proofInterval = 10 * time.Second
 )
 
-func (p *deps) checkpointDir() string { return filepath.Join(p.DataDir, checkpoint.Dir) }
-
-// diskWasFull also goes by a cache of over lightBytes, since earlier releases did not always make the folder.
+// diskWasFull also goes by a whole base, or a cache of over lightBytes, since earlier releases left no mark.
+// Their light nodes could leave a piece of a base.
 func (p *deps) diskWasFull(lightBytes int64) bool {
 	var marked bool
 	var bytes int64
 	disk := wait.Disk{Timeout: cacheTimeout}
 	return !disk.Try(func() {
-		_, err := os.Stat(p.checkpointDir())
-		marked = !errors.Is(err, fs.ErrNotExist)
+		marked = checkpoint.WasKept(wal.OS, p.DataDir)
 		files, _ := os.ReadDir(filepath.Join(p.DataDir, "values"))
 		for _, f := range files {
 			if info, err := f.Info(); err == nil {
@@ -59,13 +55,19 @@ func (m *member) awaitTurningFull(ctx context.Context) bool {
 
 // releaseInherited lets the checkpoint and the values go once the bucket is shown to have all that they hold.
 func (m *member) releaseInherited(ctx context.Context) {
-	if !m.inherited.Load() || wait.Sleep(ctx, inheritedLeases*m.Protocol.Lease) != nil {
-		return
-	}
 	for !m.Status().Ready {
 		if wait.Sleep(ctx, viewInterval) != nil {
 			return
 		}
+	}
+	if !m.inherited.Load() {
+		if m.Status().Light {
+			m.checkpoint.Delete(checkpointed{m}) // any piece of a base
+		}
+		return
+	}
+	if wait.Sleep(ctx, inheritedLeases*m.Protocol.Lease) != nil {
+		return
 	}
 	for reached := m.history.Current().Position(); m.head.Load().Tip.Index < reached.Index || !m.bucketStandsAlone(ctx); {
 		if wait.Sleep(ctx, min(proofInterval, m.Protocol.Lease)) != nil {
@@ -74,7 +76,6 @@ func (m *member) releaseInherited(ctx context.Context) {
 	}
 	if m.Status().Light {
 		m.checkpoint.Delete(checkpointed{m})
-		_ = os.Remove(m.checkpointDir()) // or else the next process reads the bucket again
 		m.inherited.Store(false)
 		m.logger.Info("the bucket is sound, so this light node has given up the checkpoint and the values that a full one left on its disk")
 	}

@@ -10,7 +10,7 @@
 - it stops as a full node does, so it exits with 0 only with proof of another copy.
 
 While a node knows of damage, it also asks the light nodes for values, after all others. So the voters get the value and the leader's snapshot mends the bucket. That also uses what an ordinary light node happens to have cached.
-The folder `checkpoint/` marks a full node's disk. A full process now makes it even if it has no room for a checkpoint, and the light one removes it with the proof.
+A full process [marks its disk](bug-seams-5-an-upgraded-light-node-downloaded-the-store.md), even if it has no room for a checkpoint, and the light one removes the mark with the proof.
 
 **Weighed.**
 

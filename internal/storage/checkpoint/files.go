@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	trailFile kind = "trail" // the summaries of some entries
 
 	draftName = "draft"
+	// markName is an empty folder of the data directory. It says that a keeper has run there, though it may have had no room for files.
+	markName = "full-node"
 )
 
 // ownName matches what any release's keeper writes. The folder may have been somebody's before it was a node's.
@@ -206,4 +209,12 @@ func (d folder) keepOnly(files []file) []file {
 		}
 	}
 	return files
+}
+
+// WasKept reports whether a data directory has a keeper's mark or a base, or cannot be shown to lack them.
+func WasKept(disk wal.FS, dataDir string) bool {
+	names, err := disk.List(dataDir)
+	files, listErr := folder{fs: disk, path: filepath.Join(dataDir, Dir), reads: new(wait.Disk)}.list()
+	_, hasBase := newestBase(files, math.MaxUint64)
+	return err != nil || listErr != nil || hasBase || slices.Contains(names, markName)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -79,7 +80,7 @@ type draft struct {
 // Run steps until ctx ends. It leaves the disk and its core to others at least half of the time.
 func (k *Keeper) Run(ctx context.Context, n Node) {
 	k.steppedAt.Store(new(time.Now()))
-	_ = k.folder.fs.MakeDir(k.folder.path) // it marks a full node's disk, even without files. A write meets any error again
+	_ = k.folder.fs.MakeDir(filepath.Join(k.options.DataDir, markName)) // a write meets any error again
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		began := time.Now()
 		if k.Step(began, n) {
@@ -112,7 +113,10 @@ func (k *Keeper) Step(now time.Time, n Node) (more bool) {
 }
 
 // Delete removes the checkpoint of a node that has restored, and keeps none. It must not run beside Step.
-func (k *Keeper) Delete(n Node) { k.makeRoom(n, true) }
+func (k *Keeper) Delete(n Node) {
+	k.makeRoom(n, true)
+	_ = k.folder.fs.Remove(filepath.Join(k.options.DataDir, markName)) // or else the next process is only more careful
+}
 
 // makeRoom deletes the checkpoint if the disk is short, unless the node may yet restore from it.
 func (k *Keeper) makeRoom(n Node, short bool) {
