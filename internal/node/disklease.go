@@ -7,18 +7,22 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
-// keepDiskLease touches the disk. Once no earlier process can have a lease on it, the stamp names this one's
+// keepDiskLease touches the disk. Once no earlier process can have a lease on it, the stamp names this one and its
 // lock. A successor that gets the very same lock then knows that all are gone, and need not wait.
 func (m *member) keepDiskLease(ctx context.Context) {
-	held, aloneAt := m.Protocol.Lock.Held, monotonic()+protocol.DiskWait
-	if held != 0 && m.log.Stamp() == held {
-		aloneAt = 0
-		m.do(m.replica.PredecessorsGone)
+	found, aloneAt := m.log.Stamp(), monotonic()+protocol.DiskWait
+	if m.doAndWait(func() error {
+		if m.replica.NoteStamp(found) {
+			aloneAt = 0
+		}
+		return nil
+	}) != nil {
+		return
 	}
 	for failing := false; ctx.Err() == nil; {
 		began, stamp := monotonic(), uint64(0)
 		if began >= aloneAt {
-			stamp = held
+			stamp = m.Protocol.Lock.StampOf(m.Protocol.Self.Incarnation)
 		}
 		err := m.log.Touch(stamp)
 		if err == nil {

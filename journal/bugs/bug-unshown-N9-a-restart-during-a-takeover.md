@@ -11,7 +11,7 @@ Page 1040 refused to count the new process, because it may run on a copy of the 
 
 **Fix.**
 
-1. A process answers a dismissal as trusted if it has *outlived* the voter: the voter was the last process that its disk remembers, and the disk's stamp names the very lock that it now holds, from the same boot of the same kernel. The disk lease already goes by that stamp. No message changes, so a winner of v0.5.0 takes the answer too.
+1. A process answers a dismissal as trusted if it has *outlived* the voter: the disk's stamp names that voter, and the very lock that this process now holds, from the same boot of the same kernel. The disk lease already goes by that stamp. No message changes, so a winner of v0.5.0 takes the answer too.
 2. A winner that has stepped down for lack of answers goes on asking. Once it has them, its word closes its epoch by rule (b), and it bids again. Without this the fix held only if the voter was back within three seconds.
 
 | option | why not |
@@ -23,7 +23,8 @@ Page 1040 refused to count the new process, because it may run on a copy of the 
 | Hash the lock into each incarnation, so that any later process can check it | It covers a second restart too, but takes bits from the number that tells processes apart. |
 
 **Still open.** A voter whose machine restarts, or that restarts twice before it answers, has no proof. Its twin is a process on a copy of the disk, while the voter and the old leader answer reads behind a cut: the winner and the new process see the same in both.
-Nobody else has read that argument yet. `--trust-disks` avoids it. The same restart just before the seal has always stopped the cluster, so this is a window of at most three seconds more.
+A second reader agreed for a machine's restart, but noted that a caretaker ends after six hours, so the wait could be bounded by that. For two restarts the argument fails, since the first process knew, and could have passed that on. Neither is built.
+`--trust-disks` avoids it. The same restart just before the seal has always stopped the cluster, so this is a window of three seconds more, or six in an outage. [The bidder's own restart](bug-seams-4-the-bidder-restarts.md) is open too, and the first form of the proof [had a hole](bug-seams-3-a-copy-on-a-full-disk-dismissed-a-live-voter.md).
 
 **Tests.** `TestATakeoverEndsThoughAVoterRestartsRightAfterItsSeal`, with the voter down for 0, 6 and 25 s; all failed before. `TestAProcessOnACopyOfAVotersDiskDismissesNobody` guards the other side. They catch four planted mistakes.
 test/model/caretaker already let a new process count for a voter that has ended. It now has the late dismissal too, in 992,000 states, and catches a winner that skips it.

@@ -28,9 +28,7 @@ func (n *node) lock() protocol.DirLock {
 
 // readStamp and touchDisk keep the disk lease, as package node does.
 func (p *process) readStamp() {
-	if p.node.dirLock.stamp == p.node.lock().Held {
-		p.replica.PredecessorsGone()
-	} else {
+	if !p.replica.NoteStamp(p.node.dirLock.stamp) {
 		p.aloneAt = p.now().Instant + protocol.DiskWait
 	}
 }
@@ -41,7 +39,7 @@ func (p *process) touchDisk() {
 		return
 	}
 	if n.dirLock.stamp = 0; now >= p.aloneAt {
-		n.dirLock.stamp = n.lock().Held
+		n.dirLock.stamp = n.lock().StampOf(p.self.Incarnation)
 	}
 	p.touchAt = now + max(protocol.TouchInterval, n.dirLock.touchTakes)
 	if n.dirLock.touchTakes == 0 {

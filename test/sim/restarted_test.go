@@ -15,9 +15,9 @@ func init() {
 		mistake{name: "a winner that has stepped down asks no more", story: "TestATakeoverEndsThoughAVoterRestartsRightAfterItsSeal", edits: []edit{
 			{"replication/protocol/protocol.go", "m.finishDismissal()", ""}}},
 		mistake{name: "a process on a copy of a voter's disk answers for it", story: "TestAProcessOnACopyOfAVotersDiskDismissesNobody", edits: []edit{
-			{diskLease, "m.disk.sharedUntil == 0 && ", ""}}},
-		mistake{name: "a second process on a copy of a voter's disk answers for it", story: "TestAProcessOnACopyOfAVotersDiskDismissesNobody", edits: []edit{
-			{diskLease, "earlier[len(earlier)-1] == process", "slices.Contains(earlier, process)"}}},
+			{dismissal, "d.Voter != 0 && d.Voter == m.disk.outlived", "slices.Contains(m.remembered, d.Voter)"}}},
+		mistake{name: "a stamp does not say which process left it", story: "TestAProcessOnACopyOfAVotersDiskDismissesNobody", edits: []edit{
+			{diskLease, "l.Held ^ uint64(process)", "l.Held"}}},
 	)
 }
 
@@ -61,18 +61,39 @@ func TestATakeoverEndsThoughAVotersMachineRestartsRightAfterItsSeal(t *testing.T
 	})
 }
 
-// The voter itself may run on, and vouch for a caretaker that the winner cannot hear. A second process on the copy knows no more than the first.
-func TestAProcessOnACopyOfAVotersDiskDismissesNobody(t *testing.T) {
+func TestATakeoverEndsThoughItsBidderRestarts(t *testing.T) {
+	known.Bug(t, "seams-4", "does not serve")
 	tell(t, usualPlan(3, 3), func(w *world) {
-		old, _, other := w.killLeaderUntilABid()
-		other.kill()
-		other.dirLock.boots++
-		for range 2 {
-			other.start()
-			w.expectNoWrites(8 * second)
-			other.kill()
-		}
-		other.start()
+		old, bidder, other := w.killLeaderUntilABid()
+		bidder.kill()
+		bidder.start()
+		w.runFor(5 * second)
+		w.awaitService(3*second, bidder, other)
 		old.start()
 	})
+}
+
+// The voter itself may run on, and vouch for a caretaker that the winner cannot hear. A second process on the copy knows
+// no more than the first, even if that had no room to note that it ran.
+func TestAProcessOnACopyOfAVotersDiskDismissesNobody(t *testing.T) {
+	t.Parallel()
+	for name, full := range map[string]bool{"with room": false, "full at first": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				old, _, other := w.killLeaderUntilABid()
+				other.kill()
+				if other.dirLock.boots++; full {
+					other.resizeDisk(1)
+				}
+				for range 2 {
+					other.start()
+					w.expectNoWrites(8 * second)
+					other.kill()
+					other.resizeDisk(w.diskBytes)
+				}
+				other.start()
+				old.start()
+			})
+		})
+	}
 }

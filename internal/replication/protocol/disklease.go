@@ -57,14 +57,23 @@ func (m *Machine) probeToAnswer(s *follower) (probe uint64, covered bool) {
 	return s.probe, m.HoldsDisk()
 }
 
-// PredecessorsGone is the input for proof that no earlier process has a lease on this disk.
-func (m *Machine) PredecessorsGone() { m.disk.sharedUntil = 0 }
+// StampOf returns what a process with this lock writes to its disk, once no earlier one can have a lease on that. 0 is no stamp.
+func (l DirLock) StampOf(process entry.Incarnation) uint64 {
+	if l.Held == 0 {
+		return 0
+	}
+	return l.Held ^ uint64(process)
+}
 
-// outlived reports whether that process has exited for certain: it was the last on this disk, and had the very lock that this one has.
-// An earlier one may run on, since the last may have had a copy of its disk.
-func (m *Machine) outlived(process entry.Incarnation) bool {
-	earlier := slices.DeleteFunc(slices.Clone(m.remembered), func(i entry.Incarnation) bool { return i == m.Self.Incarnation })
-	return m.disk.sharedUntil == 0 && len(earlier) > 0 && earlier[len(earlier)-1] == process
+// NoteStamp is the input for the stamp that this process has found on its disk. It reports whether a process that the disk remembers
+// left it under this very lock. That one has then exited, and no earlier one has a lease. An earlier one may still run, on a disk of which this is a copy.
+func (m *Machine) NoteStamp(stamp uint64) bool {
+	for _, process := range m.remembered {
+		if stamp != 0 && process != m.Self.Incarnation && stamp == m.Lock.StampOf(process) {
+			m.disk.sharedUntil, m.disk.outlived = 0, process
+		}
+	}
+	return m.disk.outlived != 0
 }
 
 // HoldsDisk reports whether this process has its disk lease.

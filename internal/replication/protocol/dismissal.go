@@ -90,7 +90,7 @@ func (m *Machine) hadCaretaker() bool {
 }
 
 func (m *Machine) receiveDismissal(from head.Member, d *Dismissal) {
-	outlived := m.outlived(d.Voter)
+	outlived := d.Voter != 0 && d.Voter == m.disk.outlived
 	if !d.Early {
 		m.observeEpoch(d.Winner)
 	} else if m.sealed < d.Winner-1 && !outlived || m.hadCaretaker() {
