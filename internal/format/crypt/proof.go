@@ -20,10 +20,10 @@ func (r *Ring) Prove(challenge []byte) []byte { return r.codes(ofPeer, challenge
 // Proven reports whether proof is from a Ring that shares such a key with r.
 func (r *Ring) Proven(challenge, proof []byte) bool { return overlap(r.Prove(challenge), proof) }
 
-// Sign returns a node's record with the proof that its addresses are from a holder of the key.
+// Sign returns a node's record with the proof that its addresses are from a holder of the key, and with the keys that have been retired.
 func (r *Ring) Sign(n head.Node) head.Node {
 	if r != nil {
-		n.Signature = base64.StdEncoding.EncodeToString(r.codes(ofRecord, addresses(n)))
+		n.Signature, n.Retired = base64.StdEncoding.EncodeToString(r.codes(ofRecord, addresses(n))), r.Replaced()
 	}
 	return n
 }

@@ -71,6 +71,8 @@ type Node struct {
 	HasPass bool `json:"has_pass,omitempty"`
 	// Holds is the last entry on the disk of a node that has left, has remains, or is saving a sealed log, which the bucket may lack.
 	Holds entry.Position `json:"holds,omitzero"`
+	// Retired are the encryption keys that the node has seen the cluster give up.
+	Retired []KeyID `json:"retired_keys,omitempty"`
 }
 
 // A NodeVersion is a record as the bucket stored it.

@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -152,7 +152,7 @@ func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
 	}
 	l.Replace(objname.Node(l.Latest.Cluster, "corrupt"), []byte("{"))
 	l.Replace(objname.Node(l.Latest.Cluster, "impostor"), nodes[0].Encode())
-	if got, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err != nil || !slices.Equal(got, nodes) {
+	if got, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster); err != nil || !reflect.DeepEqual(got, nodes) {
 		t.Fatal(got, err)
 	}
 	l.Bucket.Intercept(func(string, string) error { return ErrFlaky })

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/crypt"
 	"github.com/cairn-kv/cairn/internal/format/crypt/crypttest"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -59,4 +60,32 @@ func TestARebuildDropsAChunkUnreadOnlyIfItsKeyWasRetiredOrTheLossIsAccepted(t *t
 			}
 		})
 	}
+}
+
+func TestWithNoSavedLogARecordOnTheKeptBranchShowsThatAKeyWasRetired(t *testing.T) {
+	var onBranch bool
+	story := func(kept bool) func(*ruin) {
+		return func(r *ruin) {
+			onBranch, r.archive = kept, archive.New(r.bucket, archive.Options{Keys: crypttest.Ring(r.T, "present")})
+			r.write(true)
+			lacking := crypttest.Ring(r.T, "lacking")
+			_, record := r.state.Apply(entry.Next(r.mark.Tip, r.mark.Epoch, entry.Stamp{Wall: 1}, entry.Body{}))
+			_, err := archive.New(r.bucket, archive.Options{Keys: lacking}).PutChunk(r.Context(), r.mark.Cluster, r.mark.Epoch, r.mark.Tip, []entry.Record{record})
+			r.must(err)
+			r.takeOver()
+			r.write(true)
+			r.record("b", head.Node{Left: true})
+			if !kept {
+				r.mark.Tip, r.mark.Epoch = record.Position, record.Epoch
+			}
+			keys := crypttest.Ring(r.T, "present")
+			keys.Recall([]crypt.ID{lacking.Current()}, r.mark)
+			r.record("a", keys.Sign(head.Node{Left: true}))
+		}
+	}
+	eachRuin(t, map[string]func(*ruin){"on that branch": story(true), "on another": story(false)}, func(r *ruin) {
+		if _, err := r.survey(Options{}); (err == nil) != onBranch {
+			r.Errorf("got %v", err)
+		}
+	})
 }

@@ -110,18 +110,30 @@ func FindSurvivors(ctx context.Context, a *archive.Archive, cluster uint64, over
 		b.Unread = append(b.Unread, o)
 	}
 	if err == nil {
-		err = b.checkOrphans()
+		err = b.checkOrphans(ctx, e.Records)
 	}
 	return &b.Survivors, err
 }
 
 // checkOrphans spares those whose key has been retired. Every object that was there by then has been rewritten, so they landed later.
-func (r *Survivors) checkOrphans() error {
-	r.Unread = slices.DeleteFunc(r.Unread, func(o archive.Orphan) bool { return r.retiredBy(o.Key) != "" })
-	if len(r.Unread) == 0 {
+// A record shows that too, if its head is on the branch that is kept.
+func (b *rebuilder) checkOrphans(ctx context.Context, records []head.Node) error {
+	b.Unread = slices.DeleteFunc(b.Unread, func(o archive.Orphan) bool { return b.retiredBy(o.Key) != "" })
+	for _, n := range records {
+		retired := func(o archive.Orphan) bool { return slices.Contains(n.Retired, o.Key) }
+		if !slices.ContainsFunc(b.Unread, retired) {
+			continue
+		}
+		if on, err := b.holds(ctx, n.Seen.Tip); err != nil {
+			return err
+		} else if on {
+			b.Unread = slices.DeleteFunc(b.Unread, retired)
+		}
+	}
+	if len(b.Unread) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrUnread, needsKey(r.Unread[0]))
+	return fmt.Errorf("%w: %w", ErrUnread, needsKey(b.Unread[0]))
 }
 
 func needsKey(o archive.Orphan) error {

@@ -3,7 +3,7 @@ package roster_test
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"reflect"
 	"testing"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -26,7 +26,7 @@ func TestOnlyRecordsThatHaveChangedAreReadAgain(t *testing.T) {
 		requests := 0
 		l.Bucket.Intercept(func(string, string) error { requests++; return nil })
 		got, err := l.Archive.ReadNodes(l.Ctx, l.Latest.Cluster)
-		if err != nil || !slices.Equal(got, want) || requests != requestsWanted {
+		if err != nil || !reflect.DeepEqual(got, want) || requests != requestsWanted {
 			t.Fatalf("%d requests gave %v, %v", requests, got, err)
 		}
 	}
@@ -60,7 +60,7 @@ func TestARecordThatIsFoundToHaveLandedCanBeReplacedAtOnce(t *testing.T) {
 		t.Fatal(v, err)
 	}
 	l.Replace(objname.Node(l.Latest.Cluster, "a"), n.Encode())
-	if v, err := l.Archive.FindNode(n)(l.Ctx); err != nil || v.Node != n {
+	if v, err := l.Archive.FindNode(n)(l.Ctx); err != nil || !reflect.DeepEqual(v.Node, n) {
 		t.Fatal(v, err)
 	}
 	n.Serial++
