@@ -31,6 +31,21 @@ It now does so if the backlog is damaged, and takes the state only if the backlo
 
 A wrong guess: the simulation would need no change. Its nodes had never mended a file, since a start threw it away.
 
+## Recovering past it
+
+A recovery is still needed if disks are lost too, or no checkpoint leads past the file. It reads only the bucket, and used to end at the first hole. With `--accept-loss` it now applies every later entry that is sound, since an entry says what its keys became.
+The result is a state that no node has had, so it must not have a position that any node has had.
+
+| option | |
+|---|---|
+| Snapshot it at the log's own last position | A node whose checkpoint has the true state at that position would keep that, and the nodes would differ. |
+| Upload the later entries anew, in the recovery's epoch | It needs no snapshot. But an interrupted recovery would leave chunks of a later epoch, which are the evidence of a head that was rolled back. |
+| **Give it a position of the recovery's epoch, with a snapshot, and a gap that leads there** | Chosen. It uploads all the data once, and `cairn verify` reports the gap until it has expired. |
+
+A key whose lease was granted by a lost entry is deleted, since it would never expire.
+
+A recovery that must also rebuild a lost head still ends at the hole. So does one whose later entries are of an epoch that began and ended between two holes, since nothing shows that they are of this history.
+
 ## With real processes
 
 Three nodes confirmed 660 puts of 50 KB in an outage, and were killed. One file was damaged on all three, and they were started as the bucket came back. Each was then stopped and emptied, and every value was read from the bucket alone.

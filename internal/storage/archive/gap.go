@@ -137,3 +137,9 @@ func (a *Archive) mayDisplace(ctx context.Context, o DataObject, h head.Head, ch
 	kinship, err := a.Kinship(ctx, h.Manifest, c.Last)
 	return kinship != OffHistory, err
 }
+
+// SkipTo returns m with a gap that leads to a later snapshot.
+func SkipTo(m head.Manifest, s head.Snapshot) head.Manifest {
+	m = m.Extend([]head.Chunk{gap(s.Cluster, m.Tip, s.At, s.Wall)})
+	return m.Amend(head.Amendment{Snapshots: append(slices.Clip(m.Snapshots), s), Draft: new(head.Draft)})
+}

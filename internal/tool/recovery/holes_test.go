@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,8 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -35,13 +39,18 @@ const (
 
 // afterOutage returns two holders that have cut their chunks at different places.
 func afterOutage(t *testing.T) (l *Leader, a, b *holder) {
+	return afterOutageWith(t, func(l *Leader, i int) { l.Put(fmt.Sprint(i), 20) })
+}
+
+// afterOutageWith is afterOutage with other writes, of one entry each.
+func afterOutageWith(t *testing.T, write func(l *Leader, i int)) (l *Leader, a, b *holder) {
 	l = NewLeader(t, Small, archive.Policy{})
 	l.Run(2, 10)
 	l.Latest.Voters = head.Voters{{Name: "a", Incarnation: voter}, {Name: "b", Incarnation: voter}}
 	l.Latest.SetReplicas(3)
 	l.PutHead()
 	for i := range spilledEntries + loggedEntries {
-		l.Put(fmt.Sprint(i), 20)
+		write(l, i)
 	}
 	hold := func(name string, chunkEntries int) *holder {
 		h := &holder{Leader: l, name: name, disk: memfs.New()}
@@ -195,7 +204,7 @@ func TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted(t *testing.T) 
 				t.Fatalf("got %v", err)
 			}
 			p := Must(planWithout(l, true))
-			if p.kept.Last().Index != l.Latest.Tip.Index+14 || !strings.Contains(p.String(), "The writes between are LOST") {
+			if p.kept.Last().Index != l.Latest.Tip.Index+14 || !strings.Contains(p.String(), "are LOST, even if they were confirmed") {
 				t.Fatalf("the plan is:\n%s", p)
 			}
 			h := Must(p.Apply(l.Ctx))
@@ -205,6 +214,85 @@ func TestARecoveryStopsAtAHoleInEveryDiskOnlyIfThatLossIsAccepted(t *testing.T) 
 			if after := len(Must(a.disk.List("data/" + archive.RemainsDir))); after < before-2 {
 				t.Errorf("%d pieces were deleted, though the bucket has only the first two", before-after)
 			}
+		})
+	}
+}
+
+func TestARecoveryKeepsTheSoundWritesAfterAHoleInEveryDisk(t *testing.T) {
+	const lostLease = 77
+	for name, c := range map[string]struct {
+		files, batches []int
+		runsOn         bool
+	}{
+		"one file":           {files: []int{2}},
+		"and it runs on":     {files: []int{2}, runsOn: true},
+		"the first and more": {files: []int{0, 3, 4, 8}},
+		"a batch of the log": {batches: []int{4}},
+		"both":               {files: []int{5}, batches: []int{2, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l, a, _ := afterOutageWith(t, func(l *Leader, i int) {
+					switch key := fmt.Sprint(i % 40); {
+					case i == 15:
+						l.Do(store.Command{Kind: store.KindGrant, Lease: lostLease, TTL: 100})
+					case i == 50:
+						l.Do(store.Put(&pb.PutRequest{Key: []byte(key), Lease: lostLease}))
+					case i == 56 || i == 45:
+						l.Do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte(key)}))
+					default:
+						l.Put(key, []int{20, 300, 1100}[i%3])
+					}
+				})
+				lost := map[entry.Index]bool{}
+				for _, n := range c.files {
+					chunk := a.archive.Spilled().Chunks[n]
+					for i := chunk.After.Index + 1; i <= chunk.Last.Index; i++ {
+						lost[i] = true
+					}
+					a.spoilChunk(n)
+				}
+				for _, n := range c.batches {
+					lost[a.archive.Spilled().Tip.Index+entry.Index(n)+1] = true
+					a.spoilBatch(n)
+				}
+				records := l.Records
+				if c.runsOn {
+					records = records[:a.archive.Spilled().Tip.Index]
+					a.save(a.archive.Spilled().Tip)
+				} else {
+					a.restartAndSave()
+				}
+				want, leaseIsLost := map[string]*entry.KeyValue{}, lost[l.Latest.Tip.Index+16]
+				for _, r := range records {
+					for i := 0; i < len(r.Changes) && !lost[r.Index]; i++ {
+						kv := &r.Changes[i]
+						if want[string(kv.Key)] = kv; kv.Deleted() || kv.Lease == lostLease && leaseIsLost {
+							delete(want, string(kv.Key))
+						}
+					}
+				}
+
+				p := Must(planWithout(l, true))
+				if !strings.Contains(p.String(), fmt.Sprint("\n", len(lost), " later entries")) {
+					t.Errorf("%d entries are lost, and the plan is:\n%s", len(lost), p)
+				}
+				h := Must(p.Apply(l.Ctx))
+				Must(l.Reader().CheckedHead(l.Ctx))
+				for _, from := range []*store.State{nil, l.States[l.Latest.Tip.Index], l.State()} {
+					state, _, err := l.Reader().Restore(l.Ctx, from)
+					if err != nil || state.Keys() != len(want) {
+						t.Fatalf("it has not restored %d keys: %v", len(want), err)
+					}
+					kvs := archive.AllKeys(state)
+					Must(0, l.Reader().LoadValues(l.Ctx, h.Manifest, kvs))
+					for _, kv := range kvs {
+						if w := want[string(kv.Key)]; !kv.Equal(w) || !bytes.Equal(kv.Value.Bytes(), w.Value.Bytes()) {
+							t.Errorf("got %v, want %v", kv, w)
+						}
+					}
+				}
+			})
 		})
 	}
 }

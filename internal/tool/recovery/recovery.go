@@ -65,6 +65,7 @@ type Plan struct {
 	// If the head is not the newest, loss says why, and survivors stand in for it. Otherwise they tell only of a gap.
 	loss      error
 	survivors rebuild.Survivors
+	beyond    []rebuild.Piece // what is sound after a hole in every backlog
 	// endsImport says that the history which is kept lacks a live import's switch.
 	endsImport bool
 }
@@ -138,6 +139,9 @@ func (p *Plan) findHistory(ctx context.Context, o Options) error {
 				p.survivors.Lost, p.survivors.Stranded = rebuild.Trace{Object: archive.SavedLogName(l), At: l.Last}, true
 			}
 		}
+		if err == nil && p.survivors.Stranded {
+			p.beyond, err = rebuild.PiecesBetween(ctx, p.archive, &p.head.Head, p.roll.logs, p.kept.Last(), p.survivors.Lost.At)
+		}
 		return err
 	}
 	s, err := rebuild.FindSurvivors(ctx, p.archive, p.cluster, p.head)
@@ -184,6 +188,9 @@ func (p *Plan) checkNoOtherLoss() error {
 	switch noneGivenUp := p.roll.lacksOnlyGuests(); {
 	case p.survivors.Stranded || p.hasGap() && noneGivenUp:
 		why = fmt.Sprintf("%v, but nothing that survives leads there", p.survivors.Lost)
+		if len(p.beyond) > 0 {
+			why += ". It would then skip the entries that are lost, and add the sound ones after them"
+		}
 	case noneGivenUp && !p.endIsProved():
 		why = "no node has shown that the history ends there"
 	default:
@@ -231,7 +238,7 @@ func (p *Plan) Apply(ctx context.Context) (head.Head, error) {
 	}
 	over := p.backed
 	over.Epoch = max(over.Epoch, p.epoch) // the recovery must outrank a log that was passed over too
-	h, err := rebuild.Recover(ctx, p.archive, over, p.kept.Entries)
+	h, err := rebuild.Recover(ctx, p.archive, over, p.kept.Entries, p.beyond...)
 	if errors.As(err, new(*archive.DamageError)) {
 		err = fmt.Errorf("%w: %w.\n%s", ErrLastCopy, err, damageAdvice)
 	}

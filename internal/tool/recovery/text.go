@@ -76,7 +76,10 @@ func (p *Plan) describeLosses(s *strings.Builder) {
 		fmt.Fprintf(s, "%s needs the key whose id is %v, and is DROPPED unread. "+
 			"It holds no confirmed write that others lack, unless an older head has been put back.\n", o.Object, o.Key)
 	}
-	if p.hasGap() {
+	if missing, end := rebuild.Missing(p.kept.Last(), p.beyond); len(p.beyond) > 0 {
+		fmt.Fprintf(s, "%d later entries are sound on no disk, and are LOST, even if they were confirmed. "+
+			"The writes after them are kept, through revision %d, though they may have depended on those.\n", missing, end.Revision)
+	} else if p.hasGap() {
 		fmt.Fprintf(s, "%v, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", p.survivors.Lost)
 	}
 	const startThem = "If they can be started, do that first: each saves its log.\n"

@@ -122,7 +122,8 @@ func following(entries []*entry.Entry, at entry.Position) []*entry.Entry {
 // its epoch. The new head's history is the old one's, then tail, then a jump past
 // every revision that the old leader can have given out, which also ends a live import. It is released and has
 // no voters, so any node may take it at once. The manifest of over may come from WithBacklog.
-func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []*entry.Entry) (head.Head, error) {
+// Any pieces beyond a hole are applied after tail: see rejoin.go.
+func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []*entry.Entry, beyond ...Piece) (head.Head, error) {
 	// Chunks hold what each entry replaced, which only the state can tell.
 	state, v, err := a.Restore(ctx, nil)
 	if err != nil {
@@ -141,6 +142,9 @@ func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []
 	for _, e := range tail {
 		h.SurveyedEpoch = max(h.SurveyedEpoch, e.Epoch) // which is higher only if the head was rolled back
 	}
+	for _, p := range beyond {
+		h.SurveyedEpoch = max(h.SurveyedEpoch, p.Last.Epoch)
+	}
 	turns := v.LastEpoch() - v.Epoch // which it passes over as a bid does
 	h.Counter, h.Epoch, h.Skipped = h.Counter+uint64(turns)+1, max(h.LastEpoch(), h.SurveyedEpoch)+1, h.Skipped+turns
 	if over.Tip != v.Tip {
@@ -148,7 +152,7 @@ func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []
 			return head.Head{}, err
 		}
 	}
-	return putRecovered(ctx, a, h, over.ETag, state, tail, 0)
+	return putRecovered(ctx, a, h, over.ETag, state, tail, 0, beyond...)
 }
 
 // putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a
@@ -157,7 +161,7 @@ func Recover(ctx context.Context, a *archive.Archive, over head.Version, tail []
 //
 // The head itself carries the jump. So a recovery that is interrupted leaves only
 // copies of entries that were in some log, and nothing that could outrank a log.
-func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
+func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64, beyond ...Piece) (head.Head, error) {
 	records := make([]entry.Record, len(tail))
 	for i, e := range tail {
 		state, records[i] = state.Apply(e)
@@ -171,6 +175,12 @@ func putRecovered(ctx context.Context, a *archive.Archive, h head.Head, over str
 	h.Holder, h.Voters, h.Award, h.Released = head.Member{}, nil, head.Award{}, true
 	if err := a.Extend(ctx, &h, records); err != nil {
 		return head.Head{}, err
+	}
+	if len(beyond) > 0 {
+		var err error
+		if state, err = rejoin(ctx, a, &h, state, beyond); err != nil {
+			return head.Head{}, err
+		}
 	}
 	body, err := revisions.JumpPast(ctx, a, max(state.Revision(), highest))
 	if err != nil {
