@@ -44,7 +44,8 @@ The result is a state that no node has had, so it must not have a position that 
 
 A key whose lease was granted by a lost entry is deleted, since it would never expire.
 
-A recovery that must also rebuild a lost head still ends at the hole. So does one whose later entries are of an epoch that began and ended between two holes, since nothing shows that they are of this history.
+A recovery that must also rebuild a lost head still ends at the hole, which is known issue 61. Without a head, a log that nothing leads to may be of a clone, and to apply it would mix two histories.
+Any recovery leaves out the entries of an epoch that ended inside a later hole, since nothing shows that they are of this history.
 
 ## With real processes
 
@@ -55,3 +56,5 @@ Three nodes confirmed 660 puts of 50 KB in an outage, and were killed. One file 
 | a bit of a block of records | there | 660 | 8 s |
 | the file cut to 20 bytes | there | 660 | 9 s |
 | a bit of a value | deleted | 660 | 8 s |
+| a bit of a block of records | deleted | 640 after a recovery, and 260 before this change | 1 s |
+| a bit of a value, and two disks emptied | there | 640 after a recovery | |

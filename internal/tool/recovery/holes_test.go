@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A holder is a voter's disk after an outage. Most of its backlog is spilled, and the rest is in its log.
@@ -295,6 +296,21 @@ func TestARecoveryKeepsTheSoundWritesAfterAHoleInEveryDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecoveryWithoutTheHeadKeepsTheSoundWritesAfterAHole(t *testing.T) {
+	known.Bug(t, "unshown-N1", "the last write is lost")
+	synctest.Test(t, func(t *testing.T) {
+		l, a, _ := afterOutage(t)
+		a.spoilChunk(2)
+		a.restartAndSave()
+		Must(0, l.Archive.PutNode(l.Ctx, head.Node{Member: l.Latest.Voters[1], Seen: l.Latest.Mark()}))
+		l.Replace(objname.Head, nil)
+		Must(Must(planWithout(l, true)).Apply(l.Ctx))
+		if state, _, err := l.Reader().Restore(l.Ctx, nil); err != nil || state.Get(l.Records[len(l.Records)-1].Changes[0].Key) == nil {
+			t.Error("the last write is lost", err)
+		}
+	})
 }
 
 func TestALaggingNodesLogLeadsOverAHoleInEveryBacklog(t *testing.T) {
