@@ -147,6 +147,48 @@ func forgetAChunk(t *testing.T, writes int) {
 	})
 }
 
+// It remembers the entries of an earlier chunk, which no head names either.
+func TestALeaderThatIsPutBackWithItsMemoryFindsAForgottenChunkBehindAnother(t *testing.T) {
+	known.Bug(t, "K102", "two histories|stale read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old, tip := w.holder(), w.head.Tip
+		image, others := old.process, w.others(old)
+		heal, reconnect := w.isolate(old), old.cutFromBucket()
+		w.probe(second, []*node{old})
+		w.runFor(20 * ms)
+		image.pause()
+		_, remembered := image.replica.Remnant()
+		w.expect(len(remembered) > 0 && remembered[0].Follows(tip), "it has an entry that nobody else has")
+		last := remembered[len(remembered)-1]
+		forgotten := entry.Next(last.Position, last.Epoch, last.Stamp, entry.Body{})
+		a := &protocol.Append{Epoch: last.Epoch, After: tip, Committed: forgotten.Index, HearsYou: true, Accepting: true, Standing: others[0].process.replica.Status().Standing}
+		for _, r := range remembered {
+			a.Entries = append(a.Entries, r.Entry)
+		}
+		a.Entries = append(a.Entries, forgotten)
+		for _, n := range others {
+			heal = both(heal, n.cutFromBucket())
+			n.process.do(old.index, func() { n.process.replica.Receive(image.self, a) })
+		}
+		_, first := w.auditor().PutChunk(context.Background(), w.head.Cluster, last.Epoch, tip, remembered)
+		_, next := w.auditor().PutChunk(context.Background(), w.head.Cluster, last.Epoch, last.Position, []entry.Record{{Entry: forgotten}})
+		w.runFor(2 * second)
+		w.expect(first == nil && next == nil && w.newest().Position() == forgotten.Position, "the entries have been shown and uploaded")
+
+		reconnect()
+		image.resume()
+		served := w.probe(5*second, []*node{old})
+		w.runFor(5 * second)
+		w.expect(!served(old), "it does not serve")
+		heal()
+		w.awaitService(2*w.config.Lease, w.nodes...)
+		w.idle = false
+	})
+}
+
 // It has the leader's epoch and the next index, but does not follow the tip.
 func TestALeaderPassesOverAChunkOfAnotherBranch(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
