@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 )
@@ -27,7 +29,7 @@ func (m *member) refusePutAgain(ctx context.Context, v *head.Version) error {
 		return nil
 	}
 	// A halted node has seen the head go, and waits for this very one.
-	if m.Status().HeadLost == nil && m.storeClock.isLater(m.headStoredAt(ctx), known) {
+	if m.Status().HeadLost == nil && m.storedAgain(ctx, &v.Head, known) {
 		if again, err := m.archive.ReadHead(ctx); err != nil || again.Counter != v.Counter {
 			return errors.Join(errors.New("the head may have changed as it was read"), err)
 		}
@@ -45,6 +47,25 @@ func (m *member) refusePutAgain(ctx context.Context, v *head.Version) error {
 	}
 	m.storeClock.headKnown.CompareAndSwap(int64(known), int64(now))
 	return nil
+}
+
+// storedAgain reports whether h, which this node has known since that moment, was stored again, and the records with it.
+// Records that were left alone tell of any successor. Nodes refresh them too, so one counts only if its time is nearer to h's new time than to its old.
+func (m *member) storedAgain(ctx context.Context, h *head.Head, known time.Duration) bool {
+	stored := m.headStoredAt(ctx)
+	late := m.storeClock.after(stored, known)
+	if late <= 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeClockTripMax)
+	defer cancel()
+	records, _ := m.archive.List(ctx, objname.Folder(objname.NodesPrefix, h.Cluster))
+	missing := func(v head.Member) bool {
+		return !slices.ContainsFunc(records, func(o bucket.Object) bool { return o.Name == objname.Node(h.Cluster, v.Name) })
+	}
+	return slices.ContainsFunc(h.Voters, missing) || slices.ContainsFunc(records, func(o bucket.Object) bool {
+		return o.Name != objname.Node(h.Cluster, m.Name) && stored.Sub(o.Modified) <= (late+storeClockGrain)/2
+	})
 }
 
 // headStoredAt returns the zero time if the bucket will not say, so that one which refuses listings stops nothing.

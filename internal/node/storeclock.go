@@ -73,10 +73,13 @@ func (c *storeClock) isDue(at protocol.MonoTime) bool {
 	return last == nil || at >= last.to+interval
 }
 
-// isLater reports whether a time that the store gave is surely after that moment.
-func (c *storeClock) isLater(given time.Time, moment protocol.MonoTime) bool {
+// after returns by how much a time that the store gave is surely later than that moment, or 0.
+func (c *storeClock) after(given time.Time, moment protocol.MonoTime) time.Duration {
 	r := c.reading.Load()
-	return r != nil && time.Duration(given.UnixNano()) > r.showed+moment-r.from+storeClockGrain
+	if r == nil {
+		return 0
+	}
+	return max(given.Sub(time.Unix(0, int64(r.showed+moment-r.from+storeClockGrain))), 0)
 }
 
 // compared returns now with its Skew.

@@ -17,7 +17,8 @@ would also cover a cluster without voters. It adds a trip to every takeover, and
 
 **Test.** `TestALeaderWithoutItsVotersDoesNotGoOnFromAHeadThatWasStoredAgain` in internal/node. The original script passes.
 
-`undoBehindTheLeadersBack` in test/recovery had set up this very case: it put an older head again, and needed the leader to write while its voters were paused. It now brings that head back with its old time, and is otherwise as it was.
+The first form went by the head alone, and failed `TestTheHeadOfARecoveryOfVotersIsRefusedOnceALeaderHasSleptThroughItsUndoing`, where only the head is put again and the leader must go on. That test was wrongly changed at first, and is as it was again.
+Records that were left alone tell of any successor, so the leader now also lists those. It asks its voters only if one is missing, or has a time nearer to the head's new time than to its old. Records that were put back long before the head escape that.
 
 **Cost.** One listing, at most once a second, when a leader reads a head that has stood for a second. That is after a pause, or when an idle leader loses its voters. If the store's clock jumps ahead just before a put and the leader then loses its voters, it waits for them, where it would have gone on alone.
 

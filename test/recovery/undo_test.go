@@ -1,13 +1,10 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -50,14 +47,8 @@ func (s *lossScene) undoBehindTheLeadersBack(recover func() (recovered []byte)) 
 	h, err := head.Decode(before)
 	s.must(err)
 	leader := s.Nodes()[slices.IndexFunc(s.Nodes(), func(n *cluster.Node) bool { return n.Name == h.Holder.Name })]
-	// The head comes back with its time, as when the newer versions are deleted. A leader would notice one that was put again.
-	version := filepath.Join(s.LogDir(), "earlier-head")
-	s.must(os.Link(s.ObjectPath("head"), version))
 	recovered := recover()
-	s.must(os.Rename(version, s.ObjectPath("head")))
-	if !bytes.Equal(s.readHead(), before) {
-		s.t.Fatal("the recovery has not been undone")
-	}
+	s.replaceHead(before)
 
 	leader.Resume()
 	c := clustertest.Client(s.t, leader.ClientAddress)
