@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,8 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 // A startPosition is for a stream with one request, which can only start over, and
@@ -81,39 +78,18 @@ func (p *observePosition) receive(m any) (bool, error) {
 // each, in order, and renewing twice does no harm.
 type keepAlivePosition struct {
 	unanswered []proto.Message
-	sentAt     []time.Time // of each
 	bytes      int
-	holds      bool      // its caller is the holder, which counts a TTL from when it is given that
-	lateSince  time.Time // when an answer was first late, or zero if none has been since all were answered
 }
 
-// Late answers are asked for again for lateMax, or a quarter of their TTL if that is less. A node takes as long before it shortens one.
-const lateMax = 2 * time.Second
-
-// errAnswerLate has the renewals sent again, to the same node.
-var errAnswerLate = status.Error(codes.Unavailable, "cairn: the answer to a renewal was too long on its way")
-
 func (p *keepAlivePosition) send(request proto.Message) {
-	p.unanswered, p.sentAt, p.bytes = append(p.unanswered, request), append(p.sentAt, time.Now()), p.bytes+retainedBytes(request)
+	p.unanswered, p.bytes = append(p.unanswered, request), p.bytes+retainedBytes(request)
 }
 
 func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
 
 func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 
-// receive passes on only a TTL that is still true. In place of an answer that is late it asks
-// again. If the way stays slow it takes the delay off, but never says that a live lease has ended.
-func (p *keepAlivePosition) receive(m any) (bool, error) {
-	if r, ok := m.(*pb.LeaseKeepAliveResponse); ok && p.holds && r.TTL > 0 && p.waiting() {
-		late := int64(max(time.Since(p.sentAt[0])-extension.AllowanceOf(r)+time.Second-1, 0) / time.Second)
-		if late > 0 && p.lateSince.IsZero() {
-			p.lateSince = time.Now()
-		}
-		if late >= r.TTL || late > 0 && time.Since(p.lateSince).Seconds() < min(lateMax.Seconds(), float64(r.TTL)/4) {
-			return false, errAnswerLate
-		}
-		r.TTL -= late
-	}
+func (p *keepAlivePosition) receive(any) (bool, error) {
 	p.answered()
 	return true, nil
 }
@@ -121,19 +97,13 @@ func (p *keepAlivePosition) receive(m any) (bool, error) {
 func (p *keepAlivePosition) answered() {
 	if len(p.unanswered) > 0 {
 		p.bytes -= retainedBytes(p.unanswered[0])
-		p.unanswered[0], p.unanswered, p.sentAt = nil, p.unanswered[1:], p.sentAt[1:]
-	}
-	if !p.waiting() {
-		p.lateSince = time.Time{}
+		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
 	}
 }
 
 func (p *keepAlivePosition) interrupt(error) error { return nil }
 
-func (p *keepAlivePosition) resume() []proto.Message {
-	p.sentAt = slices.Repeat([]time.Time{time.Now()}, len(p.unanswered))
-	return slices.Clone(p.unanswered)
-}
+func (p *keepAlivePosition) resume() []proto.Message { return slices.Clone(p.unanswered) }
 
 // A rangePosition is for a RangeStream, which goes on after the last key that the
 // caller has had, at the revision that it began at.

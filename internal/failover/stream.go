@@ -2,7 +2,6 @@ package failover
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"strconv"
@@ -72,7 +71,7 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	case method == pb.KV_RangeStream_FullMethodName:
 		s.position, ctx = &rangePosition{callerResumes: callerResumes}, extension.AskResumable(ctx)
 	case method == pb.Lease_LeaseKeepAlive_FullMethodName:
-		s.position = &keepAlivePosition{holds: !r.Relays}
+		s.position = new(keepAlivePosition)
 	case method == observeMethod:
 		s.position = &observePosition{callerResumes: slices.Contains(metadata.ValueFromOutgoingContext(ctx, extension.ObservedKey), extension.Nobody)}
 		ctx = metadata.AppendToOutgoingContext(r.signingIn(ctx, conn), extension.ObservedKey, extension.Nobody)
@@ -312,8 +311,6 @@ func (s *stream) receive(m any) error {
 		if err != nil && s.mayFindRoom(m) {
 			s.loop.noteStrain()
 			err = s.move(err)
-		} else if errors.Is(err, errAnswerLate) {
-			err = s.move(err)
 		}
 		s.err = err
 	}
@@ -362,7 +359,7 @@ func (s *stream) move(cause error) error {
 		}
 	}
 	s.moved = true
-	if _, wasShed := s.current.ClientStream.(shedStream); wasShed || errors.Is(cause, errAnswerLate) {
+	if _, wasShed := s.current.ClientStream.(shedStream); wasShed {
 		s.loop.stay()
 	} else if err := s.loop.again(s.ctx, cause); err != nil {
 		return err

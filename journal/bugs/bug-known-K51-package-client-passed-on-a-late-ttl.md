@@ -1,4 +1,6 @@
-# K51: package `client` passed on a TTL that was no longer true
+# K51: package `client` passed on a TTL that was no longer true (open)
+
+**The fix below was undone,** with its tests and the changed rule: see [latches-2](bug-latches-2-package-client-gave-up-live-leases.md).
 
 **Found by** a second reading of [known-N40](bug-known-N40-a-slow-answer-has-too-long-a-ttl.md), whose proof does not cover a client that runs in the holder.
 

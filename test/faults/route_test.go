@@ -35,14 +35,14 @@ func threeRoutes(config clientv3.Config, proxy *cluster.ClientProxy, member uint
 	proxied.Endpoints = []string{proxy.ClientAddress}
 	return []load.Route{
 		{Name: viaProxy, Config: proxied, Member: member, New: clientv3.New},
-		{Name: viaPackage, Config: config, Member: member, TimesRenewals: true, New: func(config clientv3.Config) (*clientv3.Client, error) {
+		{Name: viaPackage, Config: config, Member: member, New: func(config clientv3.Config) (*clientv3.Client, error) {
 			c, err := client.New(config)
 			if err != nil {
 				return nil, err
 			}
 			return c.Client, nil
 		}},
-		{Name: viaDialOptions, Config: config, Member: member, TimesRenewals: true, New: func(config clientv3.Config) (*clientv3.Client, error) {
+		{Name: viaDialOptions, Config: config, Member: member, New: func(config clientv3.Config) (*clientv3.Client, error) {
 			config.DialOptions = slices.Concat(config.DialOptions, client.DialOptions())
 			return clientv3.New(config)
 		}},

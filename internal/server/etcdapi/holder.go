@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
@@ -17,7 +16,7 @@ const (
 	// A client counts its TTL from when the answer arrives, and the leader from when it decides. So a lease outlasts
 	// its TTL by leaseMargin, as it may with etcd, which looks for expired leases twice a second. Of that,
 	// clientDelay is left for the way from here to the client. A holder whose last answer was slow gets leaseMarginMax.
-	leaseMargin    = extension.UsualAllowance
+	leaseMargin    = 500 * time.Millisecond
 	leaseMarginMax = store.LeaseMarginMillisMax * time.Millisecond
 	clientDelay    = 200 * time.Millisecond
 
@@ -30,7 +29,7 @@ const (
 // A leaseHolder is a caller whose renewals are answered in order.
 type leaseHolder struct {
 	server *Server
-	answer func(r *pb.LeaseKeepAliveResponse, whole bool) error
+	answer func(*pb.LeaseKeepAliveResponse) error
 	took   time.Duration // its last trip to the leader
 	// shortenedAt is when it was last told less than a TTL. The repeats that have piled up behind that renewal do not wait as long again.
 	shortenedAt time.Time
@@ -76,7 +75,7 @@ func (h *leaseHolder) finish(ctx context.Context, round renewalRound) error {
 			if !whole {
 				h.shortenedAt = time.Now()
 			}
-			if err := h.answer(&pb.LeaseKeepAliveResponse{Header: header, ID: ids[0], TTL: ttl}, whole); err != nil {
+			if err := h.answer(&pb.LeaseKeepAliveResponse{Header: header, ID: ids[0], TTL: ttl}); err != nil {
 				return err
 			}
 			ids = ids[1:]

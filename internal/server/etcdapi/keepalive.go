@@ -12,7 +12,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
@@ -34,9 +33,8 @@ const (
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	ctx := stream.Context()
 	k := &keepAlives{call: grpcserver.CallOf(ctx), arrived: make(chan struct{}, 1), unanswered: make(chan struct{}, unansweredMax)}
-	k.holder = leaseHolder{server: s.Server, answer: func(r *pb.LeaseKeepAliveResponse, whole bool) error {
-		k.setAllowance(r, whole)
-		k.answered()
+	k.holder = leaseHolder{server: s.Server, answer: func(r *pb.LeaseKeepAliveResponse) error {
+		<-k.unanswered
 		return stream.Send(r)
 	}}
 	k.call.Listen(k)
@@ -65,9 +63,8 @@ type keepAlives struct {
 	endTurn    func() // gives back the client's turn at renewing
 	answeredAt time.Time
 
-	mu         sync.Mutex  // guards the rest
-	ids        []int64     // wait for the next round
-	arrivals   []time.Time // of those that have yet to be answered
+	mu         sync.Mutex // guards the rest
+	ids        []int64    // wait for the next round
 	end        error
 	inRound    bool
 	handedOver bool // the round is for the stream's goroutine to finish
@@ -83,7 +80,7 @@ func (k *keepAlives) receive(stream pb.Lease_LeaseKeepAliveServer) {
 		request, err := stream.Recv()
 		k.mu.Lock()
 		if k.end = err; err == nil {
-			k.ids, k.arrivals = append(k.ids, request.ID), append(k.arrivals, time.Now())
+			k.ids = append(k.ids, request.ID)
 		}
 		k.mu.Unlock()
 		wait.Wake(k.arrived)
@@ -91,25 +88,6 @@ func (k *keepAlives) receive(stream pb.Lease_LeaseKeepAliveServer) {
 			return
 		}
 	}
-}
-
-// setAllowance tells a client how much of the next answer's round trip it need not take off the TTL. A whole
-// one has leaseMargin from when the leader decided, and any has clientDelay from now.
-func (k *keepAlives) setAllowance(answer *pb.LeaseKeepAliveResponse, whole bool) {
-	k.mu.Lock()
-	allowance := time.Since(k.arrivals[0]) + clientDelay
-	k.mu.Unlock()
-	if whole {
-		allowance = max(allowance, leaseMargin)
-	}
-	extension.SetAllowance(answer, allowance)
-}
-
-func (k *keepAlives) answered() {
-	<-k.unanswered
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.arrivals = k.arrivals[1:]
 }
 
 // renewWaiting is the part of the stream's goroutine. It reports whether the stream is over, and why.
@@ -163,7 +141,7 @@ func (k *keepAlives) Take(message []byte) bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.ids, k.arrivals = append(k.ids, r.ID), append(k.arrivals, time.Now())
+	k.ids = append(k.ids, r.ID)
 	return true
 }
 
@@ -218,12 +196,11 @@ func (k *keepAlives) answerWhole(space []byte) {
 	for _, r := range round.results() {
 		ttl, whole := round.batch.trueTTL(r)
 		answer.ID, answer.TTL = round.ids[0], ttl
-		k.setAllowance(answer, whole)
 		encoded, err := proto.MarshalOptions{}.MarshalAppend(space, answer)
 		if r.Refusal != store.Accepted || !whole || err != nil || !k.call.TryWrite(encoded) {
 			return
 		}
-		k.answered()
+		<-k.unanswered
 		round.ids, round.first = round.ids[1:], round.first+1
 	}
 }

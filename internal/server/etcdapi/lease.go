@@ -68,7 +68,7 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 	case !known && p.Repeat && r.ID != 0: // nobody else hits on an id that a node has chosen
 		return nil, withoutResponse(v, errWhoseLease)
 	}
-	h := leaseHolder{server: s, answer: func(renewed *pb.LeaseKeepAliveResponse, _ bool) error {
+	h := leaseHolder{server: s, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
 		response.TTL = min(response.TTL, renewed.TTL)
 		if ended, _ := s.grantHasEnded(p); ended { // while the renewal was on its way
 			response.TTL = 0

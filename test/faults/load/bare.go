@@ -244,12 +244,6 @@ func (l *Load) keepLeases(e *endpoint, s *bareStream) {
 	}
 }
 
-// isShortenedFairly reports whether package client may say ttl of a renewal that took so long. It takes off only
-// what a round trip has taken beyond half a second, and only once it has asked again for two seconds.
-func isShortenedFairly(ttl, took time.Duration) bool {
-	return ttl > 0 && ttl < keptTTL && took > 2500*time.Millisecond && keptTTL-ttl < took+time.Second/2
-}
-
 func (l *Load) renew(e *endpoint, s *bareStream, ids []int64) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
@@ -267,9 +261,8 @@ func (l *Load) renew(e *endpoint, s *bareStream, ids []int64) error {
 			if err != nil {
 				return err
 			}
-			ttl, took := time.Duration(response.TTL)*time.Second, l.Now()-began
-			if response.ID != id || ttl != keptTTL && !(e.route.TimesRenewals && isShortenedFairly(ttl, took)) {
-				return wrong("the renewal of lease %d was answered with %v after %v", id, response, took)
+			if response.ID != id || response.TTL != int64(keptTTL/time.Second) {
+				return wrong("the renewal of lease %d was answered with %v", id, response)
 			}
 			l.keep(record.Op{Endpoint: e.address, Call: began, Return: l.Now(), Kind: record.Renew, Lease: id, TTL: keptTTL, Outcome: record.Confirmed})
 		}

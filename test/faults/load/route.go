@@ -19,8 +19,6 @@ type Route struct {
 	New    func(clientv3.Config) (*clientv3.Client, error)
 	// Member, if not 0, is the node on which its clients must start, so that a story can strike it.
 	Member uint64
-	// TimesRenewals says that it is package client, which takes a delay that lasts off a renewal's TTL.
-	TimesRenewals bool
 }
 
 // direct is the stock client's route to some nodes. It is named for the first.
