@@ -461,6 +461,7 @@ Each is true of the commits that it names.
 
 - [815](815-entries-that-only-the-head-had.md) Entries that only the head had
 - [1290](1290-a-failure-keeps-its-evidence.md) A failure keeps its evidence
+- [1291](1291-forcing-the-chance-failures.md) Forcing the failures that looked like chance
 - [1300](1300-a-hole-in-the-backlog.md) A hole in the backlog
 - [1320](1320-what-readiness-says-of-a-disk.md) What readiness says of a node's disk
 - [1340](1340-setting-aside-what-is-not-proved.md) Setting aside what is not proved
@@ -468,6 +469,7 @@ Each is true of the commits that it names.
 - [1361](1361-an-undo-that-does-not-guess.md) An undo that does not guess
 - [1362](1362-restores-of-one-backup.md) Restores of one backup
 - [1380](1380-one-guard-for-a-place.md) 1380. One guard for a place in a queue
+- [1381](1381-what-the-fixes-to-the-clients-cost.md) 1381. What the fixes to the clients cost
 - [1400](1400-a-mark-names-the-voters.md) A mark names the voters
 - [1410](1410-whatever-pays-a-rate-has-waited.md) Whatever pays a rate has waited for it
 

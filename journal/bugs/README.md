@@ -540,9 +540,14 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 
 - [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
 - [busy-B2](bug-busy-B2-a-failed-write-went-unnoticed.md) A failed write of a checkpoint went unnoticed
+- [catchup-C1](bug-catchup-C1-a-paused-voter-never-catches-up.md) A voter that was paused for 3 s never catches up
+- [catchup-C2](bug-catchup-C2-a-laggard-leaves-its-link-idle.md) A follower that is behind leaves its link idle
+- [catchup-C3](bug-catchup-C3-a-handover-to-a-laggard.md) A starved leader hands over to a voter that is behind
+- [catchup-C4](bug-catchup-C4-a-laggard-applies-writes-it-cannot-answer.md) A node that is far behind applies its clients' writes, and answers none
 - [clients-E1](bug-clients-E1-gzip-removed-the-guard-against-etcd.md) With gzip, an etcd behind the balancer confirmed the writes of package `client`
 - [clients-E2](bug-clients-E2-the-package-refused-writes-without-voters.md) Package `client` refused writes that a cluster without voters could take
 - [clients-E3](bug-clients-E3-large-lists-took-a-proxy-past-its-memory.md) Large lists took a proxy past its memory
+- [clients-E4](bug-clients-E4-stock-locks-failed-in-a-full-store.md) The locks of the Python and npm clients failed in a full store
 - [clients-E5](bug-clients-E5-a-late-campaign-through-a-proxy.md) Through a proxy, a `Campaign` that was given up undid a `Proclaim` or a `Resign`
 - [copies-M1](bug-copies-M1-a-light-node-dropped-the-last-values.md) A full node's disk that was started with --light lost the last copy of a value
 - [copies-M2](bug-copies-M2-a-light-node-dropped-the-last-checkpoint.md) A full node's disk that was started with --light lost the only checkpoint
@@ -555,6 +560,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [doors-5](bug-doors-5-a-proxy-behind-nginx-stopped-at-128-streams.md) A proxy behind nginx stopped at 128 watchers
 - [doors-6](bug-doors-6-two-holders-behind-a-balancer-that-retries.md) Behind a balancer that retries, two callers held one lock
 - [doors-7](bug-doors-7-a-long-name-did-not-fit-twice.md) Package `client` could not write as a user with a very long name
+- [drills-1](bug-drills-1-a-wrong-clock-lifted-a-limit.md) A wrong clock lifted a `--for` limit for good
 - [drills-2](bug-drills-2-a-wrong-clock-hides-the-backups-lag.md) A wrong clock hid the backup's lag
 - [drills-3](bug-drills-3-a-halted-light-node-named-no-better-one.md) A halted light node could not save the keys, and named no better node
 - [drills-4](bug-drills-4-a-full-backup-never-expires.md) A full backup never freed what had expired
@@ -563,6 +569,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [drills-7](bug-drills-7-recover-forgets-a-voter.md) With the head lost, `cairn recover` forgot a voter whose record was damaged or deleted
 - [drills-8](bug-drills-8-a-recovery-loses-the-switch.md) A recovery that lost a live import's switch left a cluster that refused everything
 - [drills-9](bug-drills-9-recover-believes-stale-records.md) `cairn recover` believed records that had been put back
+- [Two leads from the drills](bug-drills-leads-root-and-a-halted-import.md) Root's objects, and a halted node during an import
 - [guards-T1](bug-guards-T1-another-client-uses-up-a-reserved-prefix.md) Another client used up a reserved prefix's room
 - [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
 - [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
@@ -571,6 +578,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [guards-T6](bug-guards-T6-reads-passed-a-rate-together.md) Reads in transactions all passed a rate together
 - [guards-T7](bug-guards-T7-keys-on-the-http-port.md) The HTTP port showed keys to users whom a Unix socket kept out
 - [guards-T8](bug-guards-T8-small-lists-were-refused.md) Lists were refused for a limit that they hardly used
+- [known-K102](bug-known-K102-a-forgotten-chunk-behind-another.md) A leader that was put back misses a forgotten chunk behind one that it remembered
 - [K119](bug-known-K119-a-time-under-a-slightly-wrong-clock.md) `--time` under a clock that is slightly wrong
 - [K120](bug-known-K120-a-copy-without-a-ticket.md) A write of a v0.4.0 client was applied after its compare had failed
 - [K121](bug-known-K121-a-repeated-grant-after-a-snapshot.md) A repeated grant is told that it has a lease which another request made (open)
@@ -579,12 +587,15 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [known-K17](bug-known-K17-a-clone-at-a-new-endpoint.md) Nodes that had crashed served a clone at a new endpoint
 - [K19](bug-known-K19-two-restores-of-one-backup.md) Two restores of one backup could get the same revisions
 - [K20](bug-known-K20-etcd-after-a-live-import.md) Etcd after a live import
-- [K51](bug-known-K51-package-client-passed-on-a-late-ttl.md) Package `client` passed on a TTL that was no longer true
+- [K43](bug-known-K43-a-recovery-asked-for-a-retired-key.md) With no saved log, `cairn recover` asked for a retired key
+- [K51](bug-known-K51-package-client-passed-on-a-late-ttl.md) Package `client` passed on a TTL that was no longer true (open)
+- [latches-2](bug-latches-2-package-client-gave-up-live-leases.md) Package `client` gave up live leases on a slow link
 - [leads-L1](bug-leads-L1-a-wrong-clock-expires-a-young-backup.md) A wrong clock expired a young backup
 - [leads-L2](bug-leads-L2-undo-by-puts-back-a-bad-value-from-before-the-history.md) `undo --by` put back a bad value from before the history
 - [leads-L3](bug-leads-L3-undo-by-puts-back-a-bad-value-after-ignore-value.md) `undo --by` put back a bad value that another user had carried along
 - [leads-L4](bug-leads-L4-undo-by-fails-at-an-older-lost-chunk.md) One lost chunk stopped `undo --by` and `cairn log`
 - [leads-L5](bug-leads-L5-a-backup-during-a-live-import-cannot-be-restored.md) A backup during a live import reported what no restore takes
+- [ledger-1](bug-ledger-1-a-paused-process-keeps-a-directorys-lock.md) A paused process kept the lock of a `file://` bucket
 - [ledger-2](bug-ledger-2-a-long-flush-interval-slowed-a-repair.md) A long flush interval slowed a repair to a step a minute
 - [ledger-3](bug-ledger-3-a-handover-to-a-node-without-the-bucket.md) A leader that stops hands over to a follower that cannot reach the bucket (open)
 - [operator-G1](bug-operator-G1-expiry-deletes-the-way-around-damage.md) The backup deleted the only way around a damaged snapshot
@@ -599,15 +610,19 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [platform-P2](bug-platform-P2-light-nodes-drop-out-of-a-long-outage.md) Light nodes stop serving early in an outage of the bucket
 - [platform-P3](bug-platform-P3-writes-stop-in-0-s.md) An alert said that writes stop in 0 s, when they could go on for hours
 - [platform-P4](bug-platform-P4-undo-by-reports-nothing-for-writes-with-no-author.md) `undo --by` found nothing where it could not know
+- [platform-P5](bug-platform-P5-a-short-limit-erased-a-longer-one.md) A short `--for` limit erased a longer one
 - [platform-P6](bug-platform-P6-one-writer-starved-the-readers.md) One writer escaped `--read-bytes`, and starved every reader of the prefix
 - [platform-P7](bug-platform-P7-elections-escaped-the-limit-on-reads.md) An election's `Leader` and `Observe` escaped `--read-bytes`
 - [record-A1](bug-record-A1-a-write-with-an-id-did-not-wait.md) Through a proxy, a write with a request id did not wait for its rate
+- [record-A2, also watches-W4](bug-record-A2-a-list-lost-its-view-when-another-ended.md) A paused list lost its view when another list of its revision ended
 - [record-A3](bug-record-A3-a-write-waited-one-second.md) With package `client`, a write waited one second for its rate instead of five
 - [record-A4](bug-record-A4-light-nodes-outvoted-a-quorum.md) Light nodes made a working quorum give way to one voter
 - [replication-R2](bug-replication-R2-an-outage-ended-an-upgrade-early.md) An outage of the bucket ended an upgrade early
 - [replication-R3](bug-replication-R3-unset-in-an-outage-shut-succession.md) Unsetting the outage lease in an outage shut the line of succession
 - [replication-R5](bug-replication-R5-set-replicas-counted-nodes-that-cannot-vote.md) `cairn set replicas` counted nodes that cannot vote
+- [reports-U1](bug-reports-U1-a-restore-gave-up-its-own-slow-puts.md) A restore gave up its own slow puts
 - [reports-U2](bug-reports-U2-undo-does-nothing-for-a-misspelt-name.md) `undo` did nothing for a misspelt prefix or user
+- [reports-U3](bug-reports-U3-a-quota-that-was-not-in-force.md) A follower showed a quota and an alarm that were not in force
 - [reports-U4](bug-reports-U4-numbers-that-were-misread.md) Numbers that were misread
 - [reports-U5](bug-reports-U5-a-file-system-with-no-size.md) A file system that reports no size counted as full
 - [reports-U6](bug-reports-U6-top-hid-a-reader-in-gzip.md) `cairn top` hid a reader that used gzip
@@ -615,9 +630,17 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [reports-U8](bug-reports-U8-the-check-passed-a-rule-that-deletes-the-cluster.md) `cairn check` passed a rule that deletes the cluster
 - [seams-1](bug-seams-1-a-restart-after-the-leaders-death-in-an-outage.md) A restart after the leader's death in an outage kept the cluster down
 - [seams-2](bug-seams-2-a-full-store-refused-writes-that-shrink-it.md) A full store refused writes that made it smaller
+- [seams-3](bug-seams-3-a-copy-on-a-full-disk-dismissed-a-live-voter.md) A process on a copy of a voter's disk dismissed that voter, which gave stale reads
+- [seams-4](bug-seams-4-the-bidder-restarts.md) The bidder's restart during a takeover stops the cluster (open)
+- [seams-5](bug-seams-5-an-upgraded-light-node-downloaded-the-store.md) An upgraded light node downloaded the whole store
+- [storage-S1](bug-storage-S1-lost-chunks-held-up-the-repair.md) Lost chunks held up their own repair
 - [storage-S2](bug-storage-S2-a-lost-snapshot-was-not-replaced.md) A quiet cluster did not replace a lost snapshot
+- [storage-S3](bug-storage-S3-old-damage-refused-later-revisions.md) After an early chunk was lost, a restarted node refused every older revision
+- [storage-S4](bug-storage-S4-a-restore-failed-for-a-chunk-it-did-not-need.md) A restore failed for an old chunk that it did not need
 - [stress-X1](bug-stress-X1-one-json-watcher-took-a-node-past-its-memory.md) One JSON watcher took a node past its memory
 - [stress-X2](bug-stress-X2-callers-that-gave-up-kept-a-lock.md) Callers that gave up stayed in the queue, and then held the lock
+- [stress-X3](bug-stress-X3-no-lease-until-a-key-is-written.md) After a million grants and revocations, nobody gets a lease until a key is written
+- [stress-X4](bug-stress-X4-large-requests-took-a-node-past-its-memory.md) Requests that a flag allowed took a node past its memory, and moved the lead (open in part)
 - [stress-X5](bug-stress-X5-waiters-took-a-node-past-its-memory.md) Waiters for locks, within `--max-streams`, took a node past its memory
 - [unshown-N1](bug-unshown-N1-one-damaged-write-cost-an-outage.md) One damaged write cost the rest of an outage
 - [unshown-N10](bug-unshown-N10-the-upgrade-cut-off-old-proxies.md) The upgrade's steps cut off every proxy of v0.2.0
@@ -628,10 +651,14 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [unshown-N3](bug-unshown-N3-a-rotten-checkpoint.md) Only a start noticed that a checkpoint had rotted
 - [unshown-N4](bug-unshown-N4-a-replaced-machine-took-the-last-copy.md) A machine that was switched off took the last copy of a value
 - [unshown-N5](bug-unshown-N5-refused-connections-in-an-outage.md) In an outage, a second of refused connections stopped writes
+- [unshown-N6, also K140](bug-unshown-N6-hot-keys-do-not-drain.md) After a pause, compare-and-sets on hot keys keep throughput low
 - [unshown-N7](bug-unshown-N7-a-quiet-cluster-kept-a-deleted-value.md) A quiet cluster kept a deleted value
 - [unshown-N8 (K141)](bug-unshown-N8-a-starved-node-never-leads.md) A starved node never led, once its bid had failed
 - [unshown-N9 (K142)](bug-unshown-N9-a-restart-during-a-takeover.md) A voter's restart during a takeover stopped the cluster
 - [watches-W1](bug-watches-W1-a-light-node-could-not-replay-an-outage.md) A light node could not replay an outage with `prev_kv`
 - [watches-W2](bug-watches-W2-guarded-writes-waited-with-the-losers.md) Writes whose compare held waited in the losers' line
+- [watches-W3](bug-watches-W3-compares-of-values-hold-up-writes.md) A compare of a large range's values holds up other writes
+- [watches-W4](bug-watches-W4-a-list-lost-its-view.md) A paused list lost its view
+- [watches-W5](bug-watches-W5-a-watch-is-told-a-future-revision.md) A watch from the future is told a revision that does not exist
 - [D12](bug-weakened-D12-a-liveness-probe-moved-a-proxy.md) A liveness probe moved a proxy to another cluster
 - [weakened-D7](bug-weakened-D7-a-kill-during-the-last-check.md) The recipes killed a node during its last check of the bucket
