@@ -20,6 +20,7 @@ Between the head that names the gap and the snapshot, the nodes have the only wh
 
 The leader gives a file up after five attempts in which every voter was asked and none had a copy, or after 120 if a voter is silent. An attempt that finds a copy and cannot write it counts for nothing, since a full disk is likely after an outage, and another node can then lead.
 A voter that is away for longer loses its copy of that file's history. To wait for it for ever would keep every later write on two disks.
+That rule gave up sound copies, and [was replaced by a proof](bugs/bug-shelves-1-a-gap-was-named-without-proof.md).
 
 ## Starting with it
 

@@ -197,7 +197,7 @@ func (m *member) awaitAdmission(ctx context.Context) {
 }
 
 func (m *member) newLender() *loan.Lender {
-	return &loan.Lender{Cluster: m.peers.Cluster, Archive: m.archive, Offer: m.offerLoan, Records: m.recordsToLend, BacklogBytes: m.Protocol.CopyBytes()}
+	return &loan.Lender{Cluster: m.peers.Cluster, Archive: m.archive, Offer: m.offerLoan, Records: m.recordsToLend, LogLacks: m.logLacks, BacklogBytes: m.Protocol.CopyBytes()}
 }
 
 func (m *member) offerLoan(borrower string) (offer *loan.Loan) {

@@ -47,6 +47,9 @@ func (e *env) CopySpilled(from string, after entry.Position, done func([]head.Ch
 
 func (m *member) askLender(name string) loan.Ask {
 	return func(ctx context.Context, question []byte) ([]byte, error) {
+		if name == m.Name { // its own memory may still have what its disk has lost
+			return m.lender.Answer(ctx, question), nil
+		}
 		return m.transport.Call(ctx, name, append([]byte{askLoan}, question...))
 	}
 }
@@ -57,7 +60,7 @@ func (e *env) ReplaySpill(from *store.State, done func(*store.State, error)) {
 
 func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
 	return e.upload(epoch, built, done, func(ctx context.Context) (*archive.BuiltChunk, error) {
-		return e.archive.BuildSpilled(ctx, epoch, after, c)
+		return e.archive.BuildSpilled(ctx, epoch, after, c, (*member)(e).searchBacklogs)
 	})
 }
 
@@ -97,14 +100,32 @@ func (m *member) mendSpill(ctx context.Context) {
 	if m.archive.SpillDamage() == nil {
 		return
 	}
-	names := (*calls)(m).Names()
-	silent := slices.ContainsFunc(m.head.Load().Voters, func(v head.Member) bool { return v.Name != m.Name && !slices.Contains(names, v.Name) })
-	// This node's own memory may still have the records.
-	lenders := []loan.Ask{func(ctx context.Context, question []byte) ([]byte, error) { return m.lender.Answer(ctx, question), nil }}
-	for _, name := range names {
+	lenders := []loan.Ask{m.askLender(m.Name)}
+	for _, name := range (*calls)(m).Names() {
 		lenders = append(lenders, m.askLender(name))
 	}
-	loan.Mend(ctx, m.archive, lenders, !silent)
+	loan.Mend(ctx, m.archive, lenders)
+}
+
+// searchBacklogs is an archive.Search. It also asks the voters, and the nodes that it hears, which may have no record.
+func (m *member) searchBacklogs(ctx context.Context, nodes []string, after, last entry.Position) ([]entry.Record, error) {
+	nodes = slices.Concat(nodes, (*calls)(m).Names(), []string{m.Name})
+	for _, v := range m.head.Load().Voters {
+		nodes = append(nodes, v.Name)
+	}
+	slices.Sort(nodes)
+	return loan.Search(ctx, m.archive, slices.Compact(nodes), m.askLender, after, last)
+}
+
+// logLacks is loan.Lender's LogLacks. A node does not lend what it has yet to apply, and so cannot deny having it.
+func (m *member) logLacks(after entry.Position) bool {
+	var lacks bool
+	return m.doAndWait(func() error {
+		s := m.replica.Status()
+		gone := s.Committed > after.Index && m.replica.RecordsToLend(after, after.Index+1) == nil
+		lacks = !s.Restoring && !s.DiskFailed && (gone || s.Last.Index <= after.Index)
+		return nil
+	}) == nil && lacks
 }
 
 // trimRemains deletes what was kept of a damaged log, as far as the bucket holds it.

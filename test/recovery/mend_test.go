@@ -71,6 +71,30 @@ func TestAWatchEndsIfNoNodeCanMendTheBacklog(t *testing.T) {
 	s.awaitMention(s.leader, named)
 }
 
+func TestALeaderWaitsForAnAbsentNodeThatHasTheOnlySoundBacklog(t *testing.T) {
+	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000", "--flush-interval", "1s")
+	first := s.put(s.leader, "before", "")
+	reconnect := s.cutFromBucket()
+	keys := s.putUntilSpilled(s.leader, "k")
+	s.awaitTrailThrough(s.other, 60)
+	s.other.Kill()
+	s.damageBothBacklogs()
+	reconnect()
+	s.must(cluster.Await(s.ctx, "a leader to wait", func(context.Context) error {
+		return mustMention(s.leader.Log()+s.survivor.Log(), "there may be a sound copy on "+s.other.Name)
+	}))
+	s.must(s.other.Start())
+	_, err := s.AwaitHead(s.ctx, "the backlog in the bucket", func(h head.Head) bool { return h.Tip.Revision >= first+int64(len(keys)) })
+	s.must(err)
+	for r := range clustertest.Client(t, s.leader.ClientAddress).Watch(s.ctx, "k-", clientv3.WithPrefix(), clientv3.WithRev(first)) {
+		s.must(r.Err())
+		if keys = keys[len(r.Events):]; len(keys) == 0 {
+			return
+		}
+	}
+	t.Errorf("the watch lacks %d events", len(keys))
+}
+
 func TestWritesThatAreDamagedInEveryBacklogCostNoKeyAfterACrash(t *testing.T) {
 	s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000", "--flush-interval", "1s")
 	reconnect := s.cutFromBucket()

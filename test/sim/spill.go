@@ -158,7 +158,9 @@ func (p *process) ReplaySpill(from *store.State, done func(*store.State, error))
 // PutSpilled implements protocol.Env.
 func (p *process) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
 	return p.upload(epoch, built, done, func(ctx context.Context) (*archive.BuiltChunk, error) {
-		return p.archive.BuildSpilled(ctx, epoch, after, c)
+		return p.archive.BuildSpilled(ctx, epoch, after, c, func(context.Context, []string, entry.Position, entry.Position) ([]entry.Record, error) {
+			return nil, errNoAnswer // no run loses every copy, so mendSpill finds one
+		})
 	})
 }
 
@@ -207,6 +209,6 @@ func (p *process) mendSpill() {
 				lenders = append(lenders, func(_ context.Context, question []byte) ([]byte, error) { return p.call(q, question) })
 			}
 		}
-		loan.Mend(p.ctx, p.archive, lenders, false)
+		loan.Mend(p.ctx, p.archive, lenders)
 	}
 }

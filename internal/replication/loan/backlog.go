@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -107,36 +106,4 @@ func CopyBacklog(ctx context.Context, a *archive.Archive, cluster uint64, after 
 		err = errNoBacklog
 	}
 	return kept, more, err
-}
-
-// Mend is a.MendSpill with the lenders' copies.
-func Mend(ctx context.Context, a *archive.Archive, lenders []Ask, allVoters bool) {
-	a.MendSpill(func(c head.Chunk) iter.Seq[[]entry.Record] {
-		return func(yield func([]entry.Record) bool) {
-			for _, ask := range lenders {
-				if records := copyOf(ctx, a, c, ask); records != nil && !yield(records) {
-					return
-				}
-			}
-		}
-	}, allVoters)
-}
-
-// copyOf returns the records of a spilled chunk from a lender, or else nil.
-func copyOf(ctx context.Context, a *archive.Archive, c head.Chunk, ask Ask) (all []entry.Record) {
-	t := &transfer{Borrower: &Borrower{Archive: a}, ctx: ctx, send: ask, at: c.Last}
-	for after := c.After; after != c.Last; {
-		chunks, _, err := t.readChunks(after)
-		if err != nil {
-			return nil
-		}
-		for _, theirs := range chunks {
-			records, err := a.RecordsBetween(ctx, theirs, after, c.Last.Index)
-			if err != nil {
-				return nil
-			}
-			all, after = append(all, records...), records[len(records)-1].Position
-		}
-	}
-	return all
 }

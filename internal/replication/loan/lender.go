@@ -23,6 +23,8 @@ type Lender struct {
 	Offer func(borrower string) *Loan
 	// Records returns the first few of those between two entries, as for a chunk, or nil if they have left memory.
 	Records func(after entry.Position, through entry.Index) []entry.Record
+	// LogLacks, unless it is nil, reports whether the log is sure not to have the entry that follows after.
+	LogLacks func(after entry.Position) bool
 	// PieceBytes, unless it is 0, is about how much of a state goes in one answer.
 	PieceBytes int
 	// BacklogBytes, unless it is 0, is how much of the backlog does.
@@ -58,6 +60,10 @@ func (l *Lender) Answer(ctx context.Context, question []byte) []byte {
 	case askBacklog:
 		if after, offset := entry.ReadPosition(&r), r.Uvarint(); r.Finish() == nil {
 			return l.backlog(ctx, after, at.Index, offset)
+		}
+	case askLacks:
+		if r.Finish() == nil && l.lacks(ctx, at) {
+			return codec.AppendBool(nil, true)
 		}
 	}
 	return nil

@@ -23,4 +23,5 @@ const (
 	askMeta
 	askKeys
 	askBacklog
+	askLacks
 )

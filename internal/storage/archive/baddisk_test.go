@@ -127,7 +127,7 @@ func TestABacklogIsMendedFromRecordsWithOtherPreviousValues(t *testing.T) {
 	}
 	records := slices.Clone(l.Records[c.After.Index:c.Last.Index])
 	records[1].Previous = []*entry.KeyValue{records[1].Previous[0].WithValue(make([]byte, 1000))}
-	l.Archive.MendSpill(func(head.Chunk) iter.Seq[[]entry.Record] { return slices.Values([][]entry.Record{records}) }, true)
+	l.Archive.MendSpill(func(head.Chunk) iter.Seq[[]entry.Record] { return slices.Values([][]entry.Record{records}) })
 	if err := l.Archive.SpillDamage(); err != nil || l.Archive.Spilled().Chunks[3] == c {
 		t.Fatal("the chunk was not replaced:", err)
 	}
@@ -155,7 +155,7 @@ func TestAFileOfTheBacklogIsMendedThoughItComesOutWithOtherBytes(t *testing.T) {
 	}
 	a.MendSpill(func(head.Chunk) iter.Seq[[]entry.Record] {
 		return slices.Values([][]entry.Record{l.Records[c.After.Index:c.Last.Index]})
-	}, true)
+	})
 	if mended := a.Spilled().Chunks[1]; a.SpillDamage() != nil || mended.Bytes == c.Bytes || mended.Omitted != c.Omitted {
 		t.Fatalf("%+v has become %+v: %v", c, mended, a.SpillDamage())
 	}

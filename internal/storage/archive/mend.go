@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
+	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
@@ -14,36 +17,28 @@ import (
 // history, but the nodes still have the state that they led to, in memory and in their checkpoints. That is just as if the
 // bucket had lost a chunk. So the leader names a gap in the file's place, uploads the rest, and takes a snapshot past it.
 
-const (
-	// mendTries outlast a moment in which no other node answers.
-	mendTries = 5
-	// silentVoterTries outlast the restart of a machine, which may have a sound copy. No later write reaches the bucket meanwhile.
-	silentVoterTries = 120
-)
+// mendTries outlast a moment in which no other node answers.
+const mendTries = 5
 
 var (
 	// ErrUnmended comes with the damage to a spilled chunk once mendTries have failed. Only the bucket may end that.
 	ErrUnmended = errors.New("it could not be mended from another node")
-
-	errNoCopy = fmt.Errorf("%w, since none has a sound copy", ErrUnmended)
+	// ErrNoCopy says that each node that was asked has just denied having a sound copy of one and the same entry.
+	ErrNoCopy = errors.New("none has a sound copy")
 )
 
+// A Search asks the named nodes, and the one that searches, for the records after one position through another.
+// Any error but ErrNoCopy leaves open whether there is a copy.
+type Search func(ctx context.Context, nodes []string, after, last entry.Position) ([]entry.Record, error)
+
 // failedMends counts the attempts at one file.
-type failedMends struct {
-	tries int
-	// Since the last that found a copy, there have been so many, and so many while every voter could be asked.
-	fruitless, conclusive int
-}
+type failedMends struct{ tries int }
 
 // noteDamage returns the error for the reader of a damaged object. It is no DamageError: other nodes
 // have those entries, and the bucket soon will, so a reader is to try again. s may be nil.
 func (s *Spill) noteDamage(object string, cause error) error {
 	if s != nil {
-		noted, _ := s.damaged.LoadOrStore(object, failedMends{})
-		switch f := noted.(failedMends); {
-		case f.conclusive >= mendTries, f.fruitless >= silentVoterTries:
-			cause = fmt.Errorf("%w, and %w", cause, errNoCopy)
-		case f.tries >= mendTries:
+		if noted, _ := s.damaged.LoadOrStore(object, failedMends{}); noted.(failedMends).tries >= mendTries {
 			cause = fmt.Errorf("%w, and %w", cause, ErrUnmended)
 		}
 	}
@@ -51,8 +46,8 @@ func (s *Spill) noteDamage(object string, cause error) error {
 }
 
 // MendSpill writes anew the spilled chunks that were found damaged, as far as there are copies of their records.
-// allVoters says that copies asks every voter. Call it about once a second.
-func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record], allVoters bool) {
+// Call it about once a second.
+func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record]) {
 	s := a.opts.Spill
 	for key, noted := range s.damaged.Range {
 		object, f := key.(string), noted.(failedMends)
@@ -61,14 +56,7 @@ func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record], al
 			s.damaged.Delete(object)
 			continue
 		}
-		switch records := bestCopy(c, copies(c)); {
-		case records == nil:
-			if f.fruitless++; allVoters {
-				f.conclusive++
-			}
-		case s.replace(c, records, a.opts.BlockBytes) != nil: // another node can upload its own
-			f.fruitless, f.conclusive = 0, 0
-		default:
+		if records := bestCopy(c, copies(c)); records != nil && s.replace(c, records, a.opts.BlockBytes) == nil {
 			a.tables.remove(object)
 			s.damaged.Delete(object)
 			a.opts.Logger.Warn("mended a damaged file of the backlog from another node's copy", "file", spillFile(object))
@@ -77,6 +65,58 @@ func (a *Archive) MendSpill(copies func(head.Chunk) iter.Seq[[]entry.Record], al
 		f.tries++
 		s.damaged.Store(object, f)
 	}
+}
+
+// buildUnmended builds the upload of a damaged chunk from a copy, or else a gap if the search proves that there is none.
+// The proof is made for this one gap and is not kept. No length of silence stands in for it.
+func (a *Archive) buildUnmended(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk, search Search, damage error) (*BuiltChunk, error) {
+	nodes, err := a.possibleHolders(ctx, c.Cluster, after.Index)
+	if err != nil {
+		return nil, err
+	}
+	records, err := search(ctx, nodes, after, c.Last)
+	if err == nil {
+		return a.BuildChunk(c.Cluster, epoch, after, records), nil
+	}
+	damage = fmt.Errorf("%w: %w", damage, err)
+	if !errors.Is(err, ErrNoCopy) {
+		if told, _ := a.opts.Spill.waits.Swap(objname.Chunk(c), err.Error()); told != err.Error() {
+			a.opts.Logger.Error("later writes cannot reach the bucket until a damaged file of the backlog is mended", "error", damage)
+		}
+		return nil, damage
+	}
+	lost := gap(c.Cluster, after, c.Last, c.Wall)
+	_ = a.damaged(objname.Chunk(lost), damage) // which brings about a snapshot past it
+	return &BuiltChunk{archive: a, footer: &table{chunks: []layout{{Chunk: lost}}}}, nil
+}
+
+// possibleHolders names the nodes that may have entries after an index. Seats change, so that is every node with a record,
+// even one that cannot be read, unless it has left without those entries and cannot have come back as a guest.
+func (a *Archive) possibleHolders(ctx context.Context, cluster uint64, after entry.Index) (names []string, _ error) {
+	prefix := objname.Folder(objname.NodesPrefix, cluster)
+	listed, err := a.bucket.List(ctx, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", prefix, err)
+	}
+	records, _ := a.ReadNodes(ctx, cluster) // which only excuse nodes
+	for _, o := range listed {
+		name := o.Name[len(prefix):]
+		excused := func(n head.Node) bool { return n.Name == name && n.Left && !n.HasPass && n.Holds.Index <= after }
+		if name != "" && !slices.ContainsFunc(records, excused) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// LacksEntryAfter reports whether the spill and the remains are sure to have no sound file with that entry.
+// A file that cannot be read just now may be sound.
+func (a *Archive) LacksEntryAfter(ctx context.Context, cluster uint64, after entry.Index) bool {
+	if slices.ContainsFunc(a.opts.Spill.pieces(cluster), func(p piece) bool { return p.After.Index <= after && after < p.Last.Index }) {
+		return false
+	}
+	files, _, err := a.SpillFiles(ctx, after, after+1, 0)
+	return len(files) == 0 && (err == nil || errors.Is(err, codec.ErrCorrupt))
 }
 
 func (s *Spill) chunkNamed(object string) (_ head.Chunk, found bool) {

@@ -1,17 +1,20 @@
 package archive_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
 	"slices"
-	"syscall"
 	"testing"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	. "github.com/cairn-kv/cairn/internal/storage/archive"
 	. "github.com/cairn-kv/cairn/internal/storage/archive/archivetest"
+	"github.com/cairn-kv/cairn/internal/storage/archive/objname"
 	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
 )
 
@@ -20,6 +23,12 @@ func noCopies(head.Chunk) iter.Seq[[]entry.Record] { return slices.Values([][]en
 func copiesOf(l *Leader) func(head.Chunk) iter.Seq[[]entry.Record] {
 	return func(c head.Chunk) iter.Seq[[]entry.Record] {
 		return slices.Values([][]entry.Record{l.Records[c.After.Index:c.Last.Index]})
+	}
+}
+
+func ending(err error) Search {
+	return func(context.Context, []string, entry.Position, entry.Position) ([]entry.Record, error) {
+		return nil, err
 	}
 }
 
@@ -32,9 +41,9 @@ func spoilSpilled(l *Leader, disk *memfs.FS, n int, spoil func([]byte) []byte) {
 }
 
 // drain uploads the spill as far as it can, and names that.
-func drain(l *Leader) (err error) {
+func drain(l *Leader, search Search) (err error) {
 	for _, c := range l.Archive.Spilled().Chunks {
-		b, err := l.Archive.BuildSpilled(l.Ctx, l.Latest.Epoch, c.After, c)
+		b, err := l.Archive.BuildSpilled(l.Ctx, l.Latest.Epoch, c.After, c, search)
 		if err != nil {
 			return err
 		}
@@ -72,9 +81,9 @@ func eachDamagedSpill(t *testing.T, check func(l *Leader, damaged head.Chunk)) {
 
 func TestAFileThatIsDamagedAtAStartIsMendedAndCostsNothing(t *testing.T) {
 	eachDamagedSpill(t, func(l *Leader, _ head.Chunk) {
-		l.Archive.MendSpill(copiesOf(l), true)
+		l.Archive.MendSpill(copiesOf(l))
 		state, _, err := l.Archive.Restore(l.Ctx, nil)
-		if err != nil || l.Archive.SpillDamage() != nil || drain(l) != nil {
+		if err != nil || l.Archive.SpillDamage() != nil || drain(l, nil) != nil {
 			l.T.Fatal(err, l.Archive.SpillDamage())
 		}
 		l.WantState(state, l.State().Position().Index)
@@ -85,9 +94,9 @@ func TestAFileThatIsDamagedAtAStartIsMendedAndCostsNothing(t *testing.T) {
 func TestAFileThatIsDamagedOnEveryNodeCostsOnlyItsOwnHistory(t *testing.T) {
 	eachDamagedSpill(t, func(l *Leader, lost head.Chunk) {
 		for range 5 {
-			l.Archive.MendSpill(noCopies, true)
+			l.Archive.MendSpill(noCopies)
 		}
-		if err := drain(l); err != nil || l.Archive.Lacks(l.Latest.Manifest) == nil {
+		if err := drain(l, ending(ErrNoCopy)); err != nil || l.Archive.Lacks(l.Latest.Manifest) == nil {
 			l.T.Fatalf("the drain ended with %v, and the bucket lacks %v", err, l.Archive.Lacks(l.Latest.Manifest))
 		}
 		l.Run(20, 2) // which folds the gap into an index too
@@ -106,29 +115,32 @@ func TestAFileThatIsDamagedOnEveryNodeCostsOnlyItsOwnHistory(t *testing.T) {
 }
 
 func TestALeaderPassesOverADamagedFileOnlyOnceNoNodeCanHaveACopy(t *testing.T) {
-	for name, c := range map[string]struct {
-		copies, allVoters bool
-		tries             int
-		passes            bool
-	}{
-		"a moment without an answer": {allVoters: true, tries: 4},
-		"a voter is restarting":      {tries: 119},
-		"a voter stays away":         {tries: 120, passes: true},
-		"the copy cannot be written": {copies: true, allVoters: true, tries: 200},
-	} {
-		l, disk := NewSpillingLeader(t)
-		spoilSpilled(l, disk, 1, func(data []byte) []byte { return data[:20] })
-		copies := noCopies
-		if c.copies {
-			copies = copiesOf(l)
-		}
-		disk.Inject(func(string, string) error { return syscall.ENOSPC })
-		for range c.tries {
-			l.Archive.MendSpill(copies, c.allVoters)
-		}
-		disk.Inject(nil)
-		if err := drain(l); (err == nil) != c.passes {
-			t.Errorf("%s: the drain ended with %v", name, err)
-		}
+	l, disk := NewSpillingLeader(t)
+	spoilSpilled(l, disk, 1, func(data []byte) []byte { return data[:20] })
+	c := l.Archive.Spilled().Chunks[1]
+	put := func(name string, data []byte) {
+		Must(l.Archive.Bucket().Put(l.Ctx, objname.Node(c.Cluster, name), data, bucket.Condition{}))
 	}
+	put("damaged", []byte("?"))
+	for name, n := range map[string]head.Node{
+		"gone": {Left: true, Holds: c.After}, "guest": {Left: true, HasPass: true}, "holder": {Left: true, Holds: c.Last}, "unseated": {},
+	} {
+		n.Member, n.Seen = head.Member{Name: name, Incarnation: 1}, l.Latest.Mark()
+		put(name, n.Encode())
+	}
+	for range 1000 {
+		l.Archive.MendSpill(noCopies)
+	}
+	silence := errors.New("a node is silent")
+	if err := drain(l, ending(silence)); !errors.Is(err, silence) {
+		t.Fatal("the drain ended with", err)
+	}
+	Must(l.Archive.BuildSpilled(l.Ctx, l.Latest.Epoch, c.After, c, ending(ErrNoCopy))) // which is never named
+	Must(0, drain(l, func(_ context.Context, nodes []string, after, last entry.Position) ([]entry.Record, error) {
+		if !slices.Equal(nodes, []string{"damaged", "guest", "holder", "unseated"}) {
+			t.Error("it asks", nodes)
+		}
+		return l.Records[after.Index:last.Index], nil
+	}))
+	Must(0, l.ReadHistory(l.Reader(), l.Latest.Manifest, 2, l.Latest.Tip.Revision))
 }

@@ -53,6 +53,7 @@ type Spill struct {
 	broken  []string                // the files that Load could not put in a row, until they join the remains
 
 	damaged sync.Map // from each object that a reader has found so, to its failedMends
+	waits   sync.Map // from such an object to what its upload was last logged to wait for
 
 	// A disk may take reads while its writes hang.
 	reads, deletes wait.Disk

@@ -102,15 +102,13 @@ func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry
 }
 
 // BuildSpilled is a leader's BuildChunk for the records of a spilled chunk that follow after.
-// If no node has them any more it returns a gap, so that those which follow can reach the bucket.
-func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
+// If search proves that no node has them any more it returns a gap, so that those which follow can reach the bucket.
+func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk, search Search) (*BuiltChunk, error) {
 	b, err := a.repackSpilled(ctx, epoch, after, c)
-	if !errors.Is(err, errNoCopy) {
-		return b, err
+	if errors.Is(err, ErrUnmended) {
+		return a.buildUnmended(ctx, epoch, after, c, search, err)
 	}
-	lost := gap(c.Cluster, after, c.Last, c.Wall)
-	_ = a.damaged(objname.Chunk(lost), err) // which brings about a snapshot past it
-	return &BuiltChunk{archive: a, footer: &table{chunks: []layout{{Chunk: lost}}}}, nil
+	return b, err
 }
 
 func (a *Archive) repackSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
