@@ -20,15 +20,16 @@ import (
 func (m *mover) checkSwitched(ctx context.Context, n *nodes) (err error) {
 	m.switched = true
 	at := n.progress.Load()
-	if m.sawImporting && !m.Switch { // a script waits for the run that makes the switch, and only then stops etcd
-		err = m.outlastEtcd(ctx, at)
-	} else {
+	if m.Switch || !m.sawImporting {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
 		defer cancel()
 		_ = m.retry(ctx, func() error {
 			err = m.checkLeftBehind(ctx, at)
 			return err
 		})
+	}
+	if err == nil && !m.Switch { // a script waits for the run that makes the switch, and only then stops etcd
+		err = m.outlastEtcd(ctx, at)
 	}
 	switch {
 	case isFinal(err):

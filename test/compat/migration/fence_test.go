@@ -66,6 +66,16 @@ func TestAChangeOfUsersThatIsLeftBehindIsReportedThoughTheClustersOwnHaveChanged
 	follower.Ends(1, "users or roles have changed since they were copied")
 }
 
+func TestARunThatReachesTheNodesOnlyAfterTheSwitchStillWatchesEtcd(t *testing.T) {
+	t.Parallel()
+	etcd, nodes, _ := switchedAway(t)
+	late := target.Follow(t, etcd.Endpoints(), nodes.Cluster)
+	late.Await("etcd still answers")
+	_, err := etcd.UserDelete(t.Context(), "bob")
+	require.NoError(t, err)
+	late.Ends(1, "users or roles have changed since they were copied")
+}
+
 func TestEtcdTakesNoChangeOfUsersOnceTheSwitchHasExited(t *testing.T) {
 	known.Bug(t, "N8", "etcd confirmed it")
 	etcd, _, _ := switchedAway(t)
