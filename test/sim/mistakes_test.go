@@ -352,7 +352,7 @@ var mistakes = []mistake{
 	{name: "a decision goes ahead on a missing value", seed: 23, edits: []edit{
 		{"kv/store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
 	{name: "values of one length are taken to be equal", seed: 12, edits: []edit{
-		{"kv/store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
+		{"kv/store/txn.go", "return c.Result == pb.Compare_NOT_EQUAL, equality && kv.Value.Len() != len(c.GetValue())", "return (c.Result == pb.Compare_EQUAL) == (kv.Value.Len() == len(c.GetValue())), equality"}}},
 	{name: "a loaded value is taken for its successor", seed: 1834, edits: []edit{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 33, edits: []edit{

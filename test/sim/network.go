@@ -182,7 +182,7 @@ func (p *process) dial(n *node) {
 		case q.replica != nil && !q.paused && p.trusts(q) && q.trusts(p):
 			l.stream = &stream{from: p, to: q, soundAt: w.now}
 			p.do(n.index, func() { p.replica.PeerUp(n.name) })
-			q.do(p.node.index, func() { q.replica.PeerDialled(p.node.name) })
+			q.replica.PeerDialled(p.node.name) // which only sets a flag, and so needs no step
 			if back := q.links[p.node.index].stream; back != nil && back.to != p {
 				w.breakStream(back)
 			}
