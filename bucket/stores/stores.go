@@ -37,15 +37,21 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	return nil, errors.New("bucket URL: want " + Forms)
 }
 
-// Pinned returns url, from which Open has made b, with the endpoint that the environment may have supplied. An Azure URL stays as it is.
+// Pinned returns url, from which Open has made b, with the endpoint that the environment may have supplied, less any password.
+// An Azure URL stays as it is.
 func Pinned(url string, b bucket.Bucket) string {
 	u, err := neturl.Parse(url)
 	remote, ok := b.(interface{ Server() string })
 	if err != nil || !ok || u.Scheme == "azblob" || remote.Server() == "" {
 		return url
 	}
+	server, err := neturl.Parse(remote.Server())
+	if err != nil {
+		return url
+	}
+	server.User = nil
 	query := u.Query()
-	query.Set("endpoint", remote.Server())
+	query.Set("endpoint", server.String())
 	u.RawQuery = query.Encode()
 	return u.String()
 }
