@@ -570,6 +570,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [drills-8](bug-drills-8-a-recovery-loses-the-switch.md) A recovery that lost a live import's switch left a cluster that refused everything
 - [drills-9](bug-drills-9-recover-believes-stale-records.md) `cairn recover` believed records that had been put back
 - [Two leads from the drills](bug-drills-leads-root-and-a-halted-import.md) Root's objects, and a halted node during an import
+- [five](bug-five-stories-fail-on-other-seeds.md) Five stories fail on seeds that CI does not tell them with (open)
 - [guards-T1](bug-guards-T1-another-client-uses-up-a-reserved-prefix.md) Another client used up a reserved prefix's room
 - [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
 - [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
@@ -589,6 +590,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K20](bug-known-K20-etcd-after-a-live-import.md) Etcd after a live import
 - [K43](bug-known-K43-a-recovery-asked-for-a-retired-key.md) With no saved log, `cairn recover` asked for a retired key
 - [K51](bug-known-K51-package-client-passed-on-a-late-ttl.md) Package `client` passed on a TTL that was no longer true (open)
+- [last](bug-last-bucket-kept-a-password.md) The file last-bucket kept an endpoint's password
+- [latches-1](bug-latches-1-a-waiter-that-failed-over-kept-the-lock.md) A waiter that had failed over, and gave up in a stall, kept the lock
 - [latches-2](bug-latches-2-package-client-gave-up-live-leases.md) Package `client` gave up live leases on a slow link
 - [leads-L1](bug-leads-L1-a-wrong-clock-expires-a-young-backup.md) A wrong clock expired a young backup
 - [leads-L2](bug-leads-L2-undo-by-puts-back-a-bad-value-from-before-the-history.md) `undo --by` put back a bad value from before the history
@@ -619,7 +622,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [record-A4](bug-record-A4-light-nodes-outvoted-a-quorum.md) Light nodes made a working quorum give way to one voter
 - [replication-R2](bug-replication-R2-an-outage-ended-an-upgrade-early.md) An outage of the bucket ended an upgrade early
 - [replication-R3](bug-replication-R3-unset-in-an-outage-shut-succession.md) Unsetting the outage lease in an outage shut the line of succession
+- [replication-R4](bug-replication-R4-succession-wears-out.md) After some 55 short failovers, succession is off for good (open)
 - [replication-R5](bug-replication-R5-set-replicas-counted-nodes-that-cannot-vote.md) `cairn set replicas` counted nodes that cannot vote
+- [replication-R6](bug-replication-R6-a-stuck-restore-keeps-a-seat.md) A voter that cannot finish its restore keeps a light node from its seat (open)
 - [reports-U1](bug-reports-U1-a-restore-gave-up-its-own-slow-puts.md) A restore gave up its own slow puts
 - [reports-U2](bug-reports-U2-undo-does-nothing-for-a-misspelt-name.md) `undo` did nothing for a misspelt prefix or user
 - [reports-U3](bug-reports-U3-a-quota-that-was-not-in-force.md) A follower showed a quota and an alarm that were not in force
@@ -633,6 +638,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [seams-3](bug-seams-3-a-copy-on-a-full-disk-dismissed-a-live-voter.md) A process on a copy of a voter's disk dismissed that voter, which gave stale reads
 - [seams-4](bug-seams-4-the-bidder-restarts.md) The bidder's restart during a takeover stops the cluster (open)
 - [seams-5](bug-seams-5-an-upgraded-light-node-downloaded-the-store.md) An upgraded light node downloaded the whole store
+- [shelves-1, shelves-2, shelves-3](bug-shelves-1-a-gap-was-named-without-proof.md) A gap was named without proof
+- [shelves-4](bug-shelves-4-the-following-run-left-before-etcd.md) The following run left with 0 while etcd still ran
 - [storage-S1](bug-storage-S1-lost-chunks-held-up-the-repair.md) Lost chunks held up their own repair
 - [storage-S2](bug-storage-S2-a-lost-snapshot-was-not-replaced.md) A quiet cluster did not replace a lost snapshot
 - [storage-S3](bug-storage-S3-old-damage-refused-later-revisions.md) After an early chunk was lost, a restarted node refused every older revision
@@ -662,3 +669,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [watches-W5](bug-watches-W5-a-watch-is-told-a-future-revision.md) A watch from the future is told a revision that does not exist
 - [D12](bug-weakened-D12-a-liveness-probe-moved-a-proxy.md) A liveness probe moved a proxy to another cluster
 - [weakened-D7](bug-weakened-D7-a-kill-during-the-last-check.md) The recipes killed a node during its last check of the bucket
+- [withdrawal-1](bug-withdrawal-1-a-place-outlives-its-node.md) A place stays if its node stops before writes resume
+- [withdrawal-2](bug-withdrawal-2-a-late-withdrawal-frees-a-mutex.md) A late withdrawal frees a Mutex that the same lease has taken since
