@@ -538,6 +538,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 
 ## Since v0.5.0
 
+- [a](bug-a-test-killed-the-new-leader.md) A test killed the leader, and took it for a follower
 - [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
 - [busy-B2](bug-busy-B2-a-failed-write-went-unnoticed.md) A failed write of a checkpoint went unnoticed
 - [catchup-C1](bug-catchup-C1-a-paused-voter-never-catches-up.md) A voter that was paused for 3 s never catches up

@@ -39,8 +39,14 @@ func TestAnObserverOfAnEmptyElectionThatMovesInAnOutageHearsOfItsWinner(t *testi
 		}
 	}
 	time.Sleep(4 * time.Second) // for the nodes to leave that history to the bucket
+	leader, err = c.Leader(ctx) // the lead may have moved in all that time
+	must(t, err)
+	victim := followers[0]
+	if victim == leader {
+		victim = followers[1]
+	}
 	must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: emulator.OutageErrors}))
-	followers[0].Kill()
+	victim.Kill()
 	time.Sleep(3 * time.Second) // for its observers to move
 	must(t, errorOf(session.Put(ctx, "post/winner", "")))
 
