@@ -1,13 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
@@ -148,13 +151,25 @@ func TestWhatARunningNodeDropsIsKeptForARecoveryUnlessTheBucketHasIt(t *testing.
 		m.keepDropped(d)
 		m.tasks.Wait()
 
-		m.bucket, m.archive = unflushed.Bucket, unflushed.Reader()
+		m.bucket, m.archive = unflushed.Bucket, archive.New(&failsFirstGet{Bucket: unflushed.Bucket}, unflushed.Reader().Options())
 		archivetest.Must(0, m.saveAside(t.Context()))
 		tails, err := rebuild.Tails(t.Context(), m.archive, &known, archivetest.Must(m.archive.SavedLogs(t.Context(), known.Cluster)))
 		if found := len(tails) == 1 && tails[0].Last() == d.Last(); err != nil || found != cloned {
 			t.Errorf("cloned: %t, and a recovery would find %v, %v", cloned, tails, err)
 		}
 	}
+}
+
+type failsFirstGet struct {
+	bucket.Bucket
+	failed atomic.Bool
+}
+
+func (b *failsFirstGet) Get(ctx context.Context, name string) ([]byte, string, error) {
+	if !b.failed.Swap(true) {
+		return nil, "", errors.New("the store has failed this request")
+	}
+	return b.Bucket.Get(ctx, name)
 }
 
 // The mark is written as soon as a head is taken, and the log gives way only once the restore has ended.

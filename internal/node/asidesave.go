@@ -21,7 +21,7 @@ func (p *deps) saveAside(ctx context.Context) error {
 	if len(folders) == 0 {
 		return nil
 	}
-	v, err := p.archive.ReadHead(ctx)
+	v, err := p.archive.CurrentHead(ctx)
 	if head.IsLoss(err) {
 		return nil // so nothing tells which history is this bucket's
 	} else if err != nil {
