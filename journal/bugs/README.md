@@ -538,6 +538,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 
 ## Since v0.5.0
 
+- [a](bug-a-crash-of-all-nodes-was-not-at-once.md) A test's crash of all nodes was not at once
 - [a](bug-a-test-killed-the-new-leader.md) A test killed the leader, and took it for a follower
 - [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
 - [busy-B2](bug-busy-B2-a-failed-write-went-unnoticed.md) A failed write of a checkpoint went unnoticed
@@ -602,6 +603,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [ledger-1](bug-ledger-1-a-paused-process-keeps-a-directorys-lock.md) A paused process kept the lock of a `file://` bucket
 - [ledger-2](bug-ledger-2-a-long-flush-interval-slowed-a-repair.md) A long flush interval slowed a repair to a step a minute
 - [ledger-3](bug-ledger-3-a-handover-to-a-node-without-the-bucket.md) A leader that stops hands over to a follower that cannot reach the bucket (open)
+- [one](bug-one-failed-read-kept-a-log-from-recovery.md) One failed read kept a set-aside log from a recovery
 - [operator-G1](bug-operator-G1-expiry-deletes-the-way-around-damage.md) The backup deleted the only way around a damaged snapshot
 - [operator-G2](bug-operator-G2-a-lost-chunk-goes-unreported.md) A backup that had lost a chunk said nothing
 - [operator-G3](bug-operator-G3-an-import-puts-every-write-down-to-root.md) A live import put every write down to root

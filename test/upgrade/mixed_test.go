@@ -207,6 +207,9 @@ func TestTheWayBackKeepsWhatWasConfirmedBeforeACrash(t *testing.T) {
 		_, err = clustertest.Client(t, leader.ClientAddress).Put(ctx, "last", "")
 		must(t, err)
 		for _, n := range c.Nodes() {
+			n.Pause() // or the leader may see the others die, and give the bucket everything
+		}
+		for _, n := range c.Nodes() {
 			n.Kill()
 		}
 		for _, n := range upgraded {
