@@ -472,6 +472,7 @@ Each is true of the commits that it names.
 - [1381](1381-what-the-fixes-to-the-clients-cost.md) 1381. What the fixes to the clients cost
 - [1400](1400-a-mark-names-the-voters.md) A mark names the voters
 - [1410](1410-whatever-pays-a-rate-has-waited.md) Whatever pays a rate has waited for it
+- [1570](1570-ten-times-through-a-stall.md) Ten times, through a stall
 - [A run](runs/run-2027-01-10-what-the-fixes-since-v0.5.0-cost.md) What the fixes since v0.5.0 cost
 
 ## Bugs
