@@ -1,11 +1,14 @@
 # catchup-C2: a follower that is behind leaves its link idle
 
-**Found by** an independent study of catching up, on v0.5.0. It is open, as known issue 55.
+**Found by** an independent study of catching up, on v0.5.0. It was part of K55.
 
-**How it shows.** Over a round trip of 40 ms, it used two thirds of its link.
+**How it showed.** Over a round trip of 40 ms, it used two thirds of its link.
 
-**Cause.** The leader sends a whole window as one batch, and the follower hands on nothing until that is whole. So packing, sending and applying take turns.
+**Cause.** The leader sent a whole window as one batch, and the follower hands on nothing until a batch is whole. So packing, sending and applying took turns.
 
-**What was tried.** A trial build that cuts the batches used over 90% of the link. It is not merged.
+**Fix.** A batch that has reached 512 KiB is queued at once, in the middle of the step, and the next message begins another.
+The trial build kept a second list of full batches until the step ended. That is not needed: a message may leave as soon as the protocol has sent it.
 
-**Test.** None: the batches are made by the real transport, and only timing shows the fault.
+**Cost.** None for a step that sends a peer less. No format changes.
+
+**Test.** `TestAPeerGetsAWindowBitByBitAndInOrder` in `internal/node`. In the study's script the follower used 89% of its link against 65, and was current after 3.3 s against 6.0.

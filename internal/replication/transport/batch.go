@@ -41,3 +41,10 @@ func (b *Batch) AddParcel(p *parcel.Parcel) {
 
 // Bytes returns what the batch counts for in a queue.
 func (b *Batch) Bytes() int { return b.cost }
+
+// fullBytes is where a batch should end. The peer sees nothing of one until it has all, so if one held a whole window
+// of entries, then packing, sending and applying would take turns. Smaller ones gain nothing, since the peer reads socketBytes at a time.
+const fullBytes = 2 * socketBytes
+
+// Full reports whether the batch should be sent now, and further frames go in another.
+func (b *Batch) Full() bool { return b.cost >= fullBytes }
