@@ -29,6 +29,15 @@ type Excerpt struct {
 // Whole reports whether x is all of its chunk.
 func (x Excerpt) Whole() bool { return x.requests == nil }
 
+// Widened returns an excerpt for the same query that is all of x's chunk.
+func (x Excerpt) Widened() Excerpt {
+	x.requests = nil
+	return x
+}
+
+// Chunk returns the one that x is of.
+func (x Excerpt) Chunk() head.Chunk { return x.layout.Chunk }
+
 // Requests returns how many it takes to get x.
 func (x Excerpt) Requests() int { return max(1, len(x.requests)) }
 

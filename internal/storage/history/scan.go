@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -91,6 +92,9 @@ func (h *History) query(ctx context.Context, q chunk.Query, visit Visitor) error
 		if err != nil {
 			return err
 		}
+		if q.Picks == nil {
+			h.scanned.widen(excerpts, h.cachedBytesMax())
+		}
 		return h.read(ctx, h.fetchesOf(excerpts), visit)
 	})
 }
@@ -132,10 +136,12 @@ type fetch struct {
 	buffered bool // into a slab
 }
 
+// cachedBytesMax bounds a read that goes through the disk cache. A longer one would only flush that, and load the log's disk.
+func (h *History) cachedBytesMax() int64 { return min(cachedScanBytesMax, h.archive.CacheBytes()) }
+
 func (h *History) fetchesOf(excerpts []archive.Excerpt) []fetch {
-	// A long read would only flush the disk cache, and load the log's disk.
 	bytes, _ := totalOf(excerpts)
-	long := bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
+	long := bytes > h.cachedBytesMax()
 	fetches := make([]fetch, len(excerpts))
 	for i, x := range excerpts {
 		// Readers of a few revisions often want the same ones, and share their requests.
@@ -373,10 +379,12 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 			requests        int
 		)
 		own := h.options.ownBytes(ownReadAheadBytes)
-		ctx, cancel := context.WithCancel(ctx)
+		// What is on its way into the cache goes on when the reader stops, since a pass that turns back will want it.
+		streaming, cancel := context.WithCancel(ctx)
+		var streams sync.WaitGroup
 		defer func() {
 			cancel()
-			running.abandon()
+			streams.Wait()
 			h.readAhead.Release(borrowed)
 		}()
 		for done, f := range fetches {
@@ -389,7 +397,15 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 				if next.buffered {
 					buffer, slab = buffers.cut(next.Bytes())
 				}
-				running.start(func() ([]block, error) { return h.run(ctx, next, buffer, slab) })
+				if !next.streamed {
+					running.start(func() ([]block, error) { return h.run(ctx, next, nil, nil) })
+					continue
+				}
+				streams.Add(1)
+				running.start(func() ([]block, error) {
+					defer streams.Done()
+					return h.run(streaming, next, buffer, slab)
+				})
 			}
 			blocks, waited, err := running.next()
 			if err != nil {

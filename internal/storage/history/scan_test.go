@@ -4,7 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -14,6 +16,92 @@ import (
 )
 
 var scanRevisions = flag.Int("revisions", 300_000, "how much history BenchmarkScan reads")
+
+// A pass begins again whenever a newcomer has keys that it was not reading, and on a slow machine they come one by one.
+func TestScansForEverMoreKeysDownloadAChunkOnceAndAHalfAtMost(t *testing.T) {
+	const keys, steps = 400, 10
+	// A light node reads no values of its own accord.
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, BlockBytes: 16 << 10, CacheBytes: 1 << 30, LightBytes: 1, Forgetful: true})
+	from, random, value := n.Revision()+1, rand.NewChaCha8([32]byte{}), make([]byte, 2000)
+	for range 3 {
+		for key := range keys {
+			_, _ = random.Read(value)
+			n.Put(rewrittenKey(key), string(value))
+		}
+		n.Flush()
+	}
+	// downloaded scans for the values of the first so many keys.
+	downloaded := func(wanted int) int64 {
+		ranges, loaded := chunk.Ranges{{End: []byte(rewrittenKey(wanted))}}, 0
+		before := n.Bucket.BytesRead.Load()
+		through, err := n.History.Scan(t.Context(), from, ranges, func(records []entry.Record) func() bool {
+			return func() bool {
+				for _, r := range records {
+					if r.Changes[0].Value.Loaded() {
+						loaded++
+					}
+				}
+				return true
+			}
+		})
+		if err != nil || through != n.Revision() || loaded != 3*wanted {
+			t.Fatalf("a scan for %d keys had %d values through revision %d of %d: %v", wanted, loaded, through, n.Revision(), err)
+		}
+		return n.Bucket.BytesRead.Load() - before
+	}
+	restart := func() {
+		n.Restart()
+		if _, err := n.History.At(t.Context(), from); err != nil { // loads the index
+			t.Fatal(err)
+		}
+	}
+	restart()
+	whole := downloaded(keys)
+	restart()
+	total := downloaded(keys / steps)
+	if total > whole/4 {
+		t.Errorf("a scan for a tenth of the keys downloaded %d bytes of %d", total, whole)
+	}
+	for step := 2; step <= steps; step++ {
+		total += downloaded(keys * step / steps)
+	}
+	if total > whole*3/2 {
+		t.Errorf("the scans downloaded %.2f times the history", float64(total)/float64(whole))
+	}
+}
+
+func TestAShortScanThatStopsAndBeginsAgainRepeatsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks = 64 // more than a reader decodes ahead
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, CacheBytes: 1 << 30, LightBytes: 1})
+		from := n.Revision() + 1
+		for i := range chunks { // each is longer than the last, and takes longer to come
+			value := make([]byte, 100*i)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+			n.Put(rewrittenKey(i), string(value))
+			n.Flush()
+		}
+		n.Restart()
+		if _, err := n.History.At(t.Context(), from); err != nil { // loads the index
+			t.Fatal(err)
+		}
+		var requests atomic.Int64
+		n.Bucket.Throttle(func(bytes int64) time.Duration {
+			requests.Add(1)
+			return time.Duration(bytes) * time.Millisecond
+		})
+		for _, goOn := range []bool{false, true} {
+			if _, err := n.History.Scan(t.Context(), from, nil, func([]entry.Record) func() bool {
+				return func() bool { return goOn }
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if requests.Load() != chunks {
+			t.Errorf("%d chunks took %d requests", chunks, requests.Load())
+		}
+	})
+}
 
 // BenchmarkScan reads updates of 7 KB, with their previous values, from a bucket with S3's latency. Run it with -benchtime=1x.
 func BenchmarkScan(b *testing.B) {

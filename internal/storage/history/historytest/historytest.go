@@ -40,6 +40,8 @@ type Options struct {
 	KeysBytes      int64
 	IndexBytes     int64
 	BlockBytes     int
+	// CacheBytes is the size of the disk cache of chunks. By default there is none.
+	CacheBytes int64
 	// Values configures the cache of large values. By default it holds none.
 	Values values.Options
 	Audit  bool
@@ -102,7 +104,11 @@ func Start(t testing.TB, o Options) *Node {
 // Restart flushes, and replaces History with one that has only the bucket.
 func (n *Node) Restart() {
 	n.stop()
-	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
+	reading := archive.Options{Spill: n.spill, CacheBytes: n.options.CacheBytes}
+	if reading.CacheBytes > 0 {
+		reading.CacheDir = n.t.TempDir()
+	}
+	n.History = history.New(archive.New(n.Bucket, reading), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes, KeysBytes: n.options.KeysBytes,
 		LightBytes: n.options.LightBytes, Inherited: n.Inherited.Load,
