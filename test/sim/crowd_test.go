@@ -9,15 +9,15 @@ import (
 func init() {
 	mistakes = append(mistakes,
 		mistake{name: "a crowded leader serves all who lag", story: "TestACrowdThatLagsStaysBehindItsInlet", edits: []edit{
-			{"replication/protocol/crowd.go", "return l.now < l.crowdedUntil", "return false"}}},
+			{"replication/protocol/routes.go", "z.relayed && l.now < l.crowdedUntil", "false"}}},
 		mistake{name: "a crowd waits for an inlet that has stalled", story: "TestACrowdOutlastsItsInlet", edits: []edit{
-			{"replication/protocol/crowd.go", "return 4 * c.Heartbeat", "return 40 * c.Heartbeat"}}},
+			{"replication/protocol/routehealth.go", "return 4 * c.Heartbeat", "return 40 * c.Heartbeat"}}},
 		mistake{name: "a leader blames its relays for its own delay", story: "TestALeaderThatIsSlowItself", edits: []edit{
-			{"replication/protocol/crowd.go", "return q != p && q.via == nil", "return false"}}},
+			{"replication/protocol/routehealth.go", "return q != p && q.via == nil", "return false"}}},
 		mistake{name: "a relay that passes entries on slowly is kept", story: "TestACrowdLeavesARelayThatIsSlow", edits: []edit{
-			{"replication/protocol/crowd.go", "if !feedsAny || ", "if false && !feedsAny || "}}},
+			{"replication/protocol/routehealth.go", "case !feedsAny:", "case false && !feedsAny:"}}},
 		mistake{name: "one of a crowd that its inlet cannot reach is left there", story: "TestACrowdOutlastsItsInlet", edits: []edit{
-			{"replication/protocol/crowd.go", "if p.via != nil && p.via == inlet && ", "if false && "}}})
+			{"replication/protocol/routehealth.go", "return p.via.inlet && ", "return false && "}}})
 }
 
 func crowdPlan() plan {

@@ -13,15 +13,15 @@ func init() { mistakes = append(mistakes, inletMistakes...) }
 
 var inletMistakes = []mistake{
 	{name: "a zone gets each entry twice", story: "TestAnEntryCrossesIntoAZoneOnce", edits: []edit{
-		{"replication/protocol/inlet.go", "far := zone != l.Zone", "far := false"}}},
+		{"replication/protocol/routes.go", "}, name != l.Zone", "}, false"}}},
 	{name: "an inlet that lags keeps its zone waiting", story: "TestAZoneOutlastsItsInlet", edits: []edit{
-		{"replication/protocol/inlet.go", "return 2 * c.Heartbeat", "return 20 * c.Heartbeat"}}},
+		{"replication/protocol/routehealth.go", "return 2 * c.Heartbeat", "return 20 * c.Heartbeat"}}},
 	{name: "a node that its inlet cannot reach is left there", story: "TestAZoneOutlastsItsInlet", edits: []edit{
-		{"replication/protocol/inlet.go", "if sound && p.via != nil && ", "if false && "}}},
+		{"replication/protocol/routehealth.go", "return l.prompt(p.via) && l.waited(p.received) >=", "return false && l.waited(p.received) >="}}},
 	{name: "a commit that an inlet loses waits for a heartbeat", story: "TestACommitThatAnInletLoses", edits: []edit{
 		{"replication/protocol/lead.go", " || l.repeatsNews(p)", ""}}},
 	{name: "a voter that the quorum needs is relayed to", story: "TestNoCommitWaitsForAnInlet", edits: []edit{
-		{"replication/protocol/inlet.go", "far && l.quorumOutside(zone)", "far"}}},
+		{"replication/protocol/routes.go", " && l.quorumOutside(name)", ""}}},
 	{name: "a voter takes a relayed message for a sign of life", story: "TestWhatAnInletPassesOnLate", edits: []edit{
 		{"replication/protocol/relay.go", "s.standing != Voting || s.leader != r.Leader", "true"}}},
 }

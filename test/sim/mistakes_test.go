@@ -165,8 +165,8 @@ var mistakes = []mistake{
 	{name: "an idle leader's heartbeats are relayed", story: "TestLearnersKeepAnIdleLeader", edits: []edit{
 		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
-		{"replication/protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"},
-		{"replication/protocol/crowd.go", "if !feedsAny || ", "if false && !feedsAny || "}}},
+		{"replication/protocol/routehealth.go", "waited >= 5*l.Heartbeat/2", "waited >= time.Hour"},
+		{"replication/protocol/routehealth.go", "case !feedsAny:", "case false && !feedsAny:"}}},
 	{name: "a successor deletes the parts of the draft", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
 		{"storage/archive/sweep.go", "case inDraft(h.Manifest, o.Name):", "case false:"}}},
 	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{

@@ -45,7 +45,7 @@
 // # A write
 //
 // The leader appends an entry, and streams it while its own disk syncs (lead.go, disk.go,
-// relay.go). Followers acknowledge what they have synced (follow.go). With a quorum the
+// routes.go). Followers acknowledge what they have synced (follow.go). With a quorum the
 // leader commits it. About a second later a chunk and a head put it in the bucket (flush.go).
 //
 // # A takeover

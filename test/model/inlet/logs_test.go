@@ -1,4 +1,4 @@
-// Package inlet has two models of relaying (protocol/relay.go, inlet.go and crowd.go): of what a relayed
+// Package inlet has two models of relaying (protocol/relay.go, routes.go and routehealth.go): of what a relayed
 // message may do to a log, and of whether a node can be left on a path that has failed.
 package inlet
 
