@@ -70,15 +70,16 @@ func (w *write) hasLost(v store.Result) bool {
 	return w.rivalry.key != nil && v.Refusal == store.Accepted && !v.Succeeded && !v.Wrote && w.rivalry.base <= v.Revision
 }
 
-func (s *Server) noteWin(w *write, v store.Result) {
-	if w.rivalry.place == rivals.Ahead && v.Wrote {
-		s.losers.Won(w.rivalry.key)
+// noteEnd follows w's trip to the leader.
+func (s *Server) noteEnd(w *write, v store.Result) {
+	if w.rivalry.key != nil {
+		s.losers.Ended(w.rivalry.key, w.rivalry.base, w.began, v.Wrote)
 	}
 }
 
 func (w *write) loss(ctx context.Context) rivals.Loss {
 	deadline, _ := ctx.Deadline()
-	return rivals.Loss{Key: w.rivalry.key, Took: time.Since(w.began), Bytes: w.rivalry.bytes, Deadline: deadline}
+	return rivals.Loss{Key: w.rivalry.key, Base: w.rivalry.base, Took: time.Since(w.began), Bytes: w.rivalry.bytes, Deadline: deadline}
 }
 
 // losesNow returns w's verdict in the present state, if that is a loss. A loser that has waited gets this one, or it would only lose again.
@@ -96,18 +97,19 @@ func (s *Server) losesNow(w *write) (v store.Result, loses bool) {
 
 // submitAmongRivals is submitInTurn for any write that has a goroutine.
 func (s *Server) submitAmongRivals(ctx context.Context, w *write) (store.Result, error) {
+	waited := false
 	if s.place(w); w.rivalry.place == rivals.Aside {
 		if err := s.backend.Sync(ctx); err != nil {
 			return store.Result{}, fmt.Errorf("%w: %w", store.ErrRefused, err)
 		}
-		s.losers.Await(ctx, w.loss(ctx))
+		waited = s.losers.Await(ctx, w.loss(ctx))
 		if v, loses := s.losesNow(w); loses {
 			s.options.ObserveWrite(w.began, nil)
 			return v, nil
 		}
 	}
 	v, err := s.submitInTurn(ctx, w)
-	if s.noteWin(w, v); err == nil && w.hasLost(v) && s.losers.Await(ctx, w.loss(ctx)) {
+	if s.noteEnd(w, v); err == nil && !waited && w.hasLost(v) && s.losers.Await(ctx, w.loss(ctx)) {
 		if later, loses := s.losesNow(w); loses {
 			return later, nil
 		}
@@ -127,7 +129,10 @@ func (w *promptWrite) standsAside() bool { return w.ticket == nil }
 
 // isHeld reports whether w, whose trip has just ended, stays suspended until losersTold has it.
 func (w *promptWrite) isHeld() bool {
-	if w.server.noteWin(&w.write, w.call.Verdict); w.err != nil || !w.standsAside() && !w.write.hasLost(w.call.Verdict) {
+	if !w.standsAside() {
+		w.server.noteEnd(&w.write, w.call.Verdict)
+	}
+	if w.err != nil || !w.standsAside() && !w.write.hasLost(w.call.Verdict) {
 		return false
 	}
 	loss := w.write.loss(w.rpc.Hurried())
@@ -162,7 +167,9 @@ func (w *promptWrite) endAside(ctx context.Context) (v store.Result, err error) 
 	ctx, cancel := context.WithDeadline(ctx, w.until)
 	defer cancel()
 	w.write.Command.Txn = w.write.Command.Transaction()
-	return s.submitInTurn(ctx, &w.write)
+	v, err = s.submitInTurn(ctx, &w.write)
+	s.noteEnd(&w.write, v)
+	return v, err
 }
 
 func (w *promptWrite) refreshLoss() {

@@ -2,14 +2,16 @@
 //
 // A client whose compare-and-set fails tries again at once, with the whole value. Of n rivals one wins each round, so
 // they make n²/2 attempts. A key takes one write for each round trip. So if that is slow for a while, rivals pile up on
-// the busiest keys, and their attempts then keep it slow for good. Told in turn, they make a few attempts each, and the
-// key is written as often as before. See journal/1073-a-line-for-a-contested-key.md and journal/1110-no-collapse-after-a-stall.md.
+// the busiest keys, and their attempts then keep it slow for good. Told in turn, they make two attempts each, and the
+// key is written as often as before.
+//
+// The turn is with the node whose attempt has won: it tells one loser, who wins next. The other nodes tell theirs
+// only once the key is quiet. See journal/1520-one-turn-for-each-key.md.
 //
 // It decides only when an answer is given, and never what it says.
 package rivals
 
 import (
-	"container/heap"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -19,25 +21,24 @@ import (
 )
 
 const (
-	// A line forms only if attempts take slowAttempt, and more than losersFree have lost to one version.
-	slowAttempt = 10 * time.Millisecond
-	losersFree  = 2
-	// If the key does not change in patienceFactor attempts' time, those who were told may not be trying
-	// again. Then impatience times as many are told. To tell all would start a stampede whenever one retry is slow.
-	patienceFactor, impatience = 3, 4
-	// waitMax bounds a loser's wait. Each holds waiterBytes beside its request.
-	waitMax     = 3 * time.Second
+	// Losers wait once more than losersFree have lost to one version. While attempts take under slowAttempt, that needs a crowd.
+	slowAttempt       = 10 * time.Millisecond
+	losersFree, crowd = 2, 64
+	// If the key is quiet for too long, those who were told may not be trying again. Then more are told, so that
+	// they are impatience times as many. To tell all would start a stampede whenever one retry is slow.
+	impatience = 4
+	// A line tells one loser after passesMax changes that were made elsewhere.
+	passesMax = 16
+	// A line is kept for lingering after its last loser.
+	lingering = time.Second
+	// WaitMax bounds a loser's wait. Each holds waiterBytes beside its request.
+	WaitMax     = 3 * time.Second
 	waiterBytes = 2 << 10
-	// The keys are looked at each lookInterval, or so that looking takes a part in lookShare of a core. A look that was
-	// held up does not put the next off for over lookIntervalMax.
-	lookInterval    = time.Millisecond
-	lookShare       = 20
-	lookIntervalMax = 50 * time.Millisecond
 )
 
 // Lines holds a line for each contested key. It is safe for concurrent use.
 type Lines struct {
-	// Version returns a number that changes when the key does, and is higher for a later value.
+	// Version returns the revision at which a key last changed, or 0 if it does not exist.
 	Version func(key []byte) int64
 	// Told is given the owners of losers whose wait is over. It must not wait.
 	Told func(owners []any)
@@ -46,34 +47,42 @@ type Lines struct {
 
 	waiting atomic.Int64
 
-	mu      sync.Mutex // guards the rest, and each line and waiter
-	lines   map[string]*line
-	due     waiters // all that wait, and some that have been told
-	told    []any   // for Told
-	bytes   int64
-	tending bool // a goroutine runs tend
+	mu    sync.Mutex // guards the rest, and each line and waiter
+	lines map[string]*line
+	pace  pace
+	due   agenda      // each line, all that wait, and some that are past
+	timer *time.Timer // for tend
+	told  []any       // for Told
+	bytes int64
 }
 
 type line struct {
 	key     []byte
+	waiters deque.Deque[*waiter] // with some that have been told
+	waiting int
+	passes  int       // changes of the key since a loser was told
+	lostAt  time.Time // when it last had a loser
+	lookAt  time.Time
+
 	version int64
 	told    int       // losers, since the key has had that version
-	ahead   int       // attempts that have gone ahead since then
-	until   time.Time // when more are told, unless the key changes
-	attempt time.Duration
-	waiters deque.Deque[*waiter]
+	toldAt  time.Time // of the first of them
+	movedAt time.Time // when the key changed, or a loser was told
+	held    bool      // some of them had waited
+	ahead   int64     // the version that the attempt which went Ahead compares, until that ends
 }
 
 type waiter struct {
 	owner any // is nil once it has been told
 	gone  *atomic.Bool
 	bytes int64
-	until time.Time
+	base  int64
 }
 
-// A Loss is a compare-and-set that has failed.
+// A Loss is a compare-and-set that has failed, or has stood Aside.
 type Loss struct {
 	Key   []byte
+	Base  int64 // the version that it compares
 	Took  time.Duration
 	Bytes int64 // of its request
 	// Deadline is its call's, or zero. It waits until half of the call's time has passed at most, since its client's clock began sooner.
@@ -85,25 +94,24 @@ type Loss struct {
 // Hold reports whether the loser must wait. Its owner is then passed to Told, once. No goroutine waits for it: thousands that
 // woke by turns would stand between the node and its leader in Go's run queue, and so keep the round trip long.
 func (l *Lines) Hold(loss Loss, owner any) bool {
-	if loss.Took < slowAttempt && l.waiting.Load() == 0 {
-		return false
-	}
 	l.mu.Lock()
 	defer l.unlock()
-	now := time.Now()
-	line := l.lineFor(loss, now)
-	if line == nil {
-		return false
-	}
-	limit := waitMax
+	now, limit := time.Now(), WaitMax
 	if !loss.Deadline.IsZero() {
 		limit = min(limit, (loss.Deadline.Sub(now)-loss.Took)/2)
 	}
-	w := &waiter{owner, loss.Gone, loss.Bytes + waiterBytes, now.Add(limit)}
-	line.waiters.Push(w)
-	heap.Push(&l.due, w)
+	n := l.lineFor(loss, now)
+	if n == nil {
+		return false
+	}
+	w := &waiter{owner, loss.Gone, loss.Bytes + waiterBytes, loss.Base}
+	n.waiters.Push(w)
+	l.plan(event{now.Add(limit), n, w})
 	l.bytes += w.bytes
 	l.waiting.Add(1)
+	if n.waiting++; n.waiting == 1 {
+		l.planLook(n, now)
+	}
 	return true
 }
 
@@ -129,38 +137,48 @@ const (
 	Usual Place = iota
 	// Ahead is one that they wait for. A key is written once in a round trip, so its line would never shrink while those stood in a long queue.
 	Ahead
-	// Aside is one that is all but sure to lose. It should join the line without troubling the leader, and be submitted only if it has not lost by its turn.
+	// Aside is one that has lost, or will if the one that is Ahead wins. It should join the line without troubling the leader,
+	// and be submitted only if it has not lost by its turn.
 	Aside
 )
 
 // PlaceOf places an attempt at that version of the key.
-func (l *Lines) PlaceOf(key []byte, version int64) Place {
+func (l *Lines) PlaceOf(key []byte, base int64) Place {
 	if l.waiting.Load() == 0 {
 		return Usual
 	}
 	l.mu.Lock()
 	defer l.unlock()
 	n := l.lines[string(key)]
-	if n == nil || n.waiters.Len() == 0 {
+	if n == nil || n.waiting == 0 {
 		return Usual
 	}
-	switch l.follow(n, time.Now()); {
-	case version > n.version: // its client knows more than this node
-		return Usual
-	case version < n.version, n.ahead >= max(n.told, losersFree):
+	now := time.Now()
+	if l.follow(n, now); base < n.version || base == n.ahead {
 		return Aside
 	}
-	n.ahead++
+	if n.ahead != n.version { // which a client that knows more than this node, or is mistaken, does not displace
+		n.ahead = base
+	}
 	return Ahead
 }
 
-// Won gives the next loser its turn at once, after an attempt that went Ahead has changed the key.
-// With thousands of lines the next look may be further off than a round trip.
-func (l *Lines) Won(key []byte) {
+// Ended is told of each attempt that has been to the leader.
+func (l *Lines) Ended(key []byte, base int64, began time.Time, won bool) {
+	if won && l.waiting.Load() == 0 {
+		return
+	}
 	l.mu.Lock()
 	defer l.unlock()
-	if n := l.lines[string(key)]; n != nil {
-		l.follow(n, time.Now())
+	now, n := time.Now(), l.lines[string(key)]
+	if l.pace.attempt = now.Sub(began); n == nil {
+		return
+	}
+	if l.follow(n, now); won && n.told == 0 {
+		l.tellNext(n, 1, now)
+	}
+	if base == n.ahead {
+		l.giveUpAhead(n)
 	}
 }
 
@@ -173,67 +191,92 @@ func (l *Lines) unlock() {
 	}
 }
 
-// lineFor returns the line that the loser must join. Or it counts the loser as told, and returns nil.
+// lineFor returns the line that the loser must join, or nil.
 func (l *Lines) lineFor(loss Loss, now time.Time) *line {
 	n := l.lines[string(loss.Key)]
 	if n == nil {
-		if loss.Took < slowAttempt {
-			return nil
-		}
-		n = l.open(loss.Key)
+		n = l.open(loss.Key, now)
 	}
-	n.attempt = loss.Took
-	l.follow(n, now)
-	free := n.waiters.Len() == 0 && (n.told < losersFree || loss.Took < slowAttempt)
-	if free || l.bytes+loss.Bytes > l.BytesMax {
-		n.told++
-		return nil
+	n.lostAt = now
+	free := losersFree
+	if loss.Took < slowAttempt && l.waiting.Load() == 0 {
+		free = crowd
 	}
-	return n
+	switch l.follow(n, now); {
+	case l.bytes+loss.Bytes > l.BytesMax:
+	case loss.Base == n.ahead:
+		return n
+	case loss.Base >= n.version: // it may yet win, or the key has gone
+	case n.waiting == 0 && n.told < free:
+		n.noteTold(1, now)
+	default:
+		return n
+	}
+	return nil
 }
 
-func (l *Lines) open(key []byte) *line {
+func (l *Lines) open(key []byte, now time.Time) *line {
 	if l.lines == nil {
 		l.lines = map[string]*line{}
 	}
-	n := &line{key: []byte(string(key)), version: -1}
-	if l.lines[string(key)] = n; !l.tending {
-		l.tending = true
-		go l.tend()
-	}
+	n := &line{key: []byte(string(key))}
+	l.lines[string(key)] = n
+	l.planLook(n, now)
 	return n
 }
 
-// follow gives the next loser its turn, if the key has changed.
+// follow begins a new round, if the key has changed.
 func (l *Lines) follow(n *line, now time.Time) {
 	version := l.Version(n.key)
 	if version == n.version {
 		return
 	}
-	n.version, n.told, n.ahead, n.until = version, 0, 0, now.Add(n.patience())
-	if l.tellNext(n, 1) {
-		n.told = losersFree
+	if n.told > 0 && n.held {
+		l.pace.noteRound(now.Sub(n.toldAt))
+	}
+	n.version, n.told, n.held, n.movedAt = version, 0, false, now
+	if n.ahead < version || version == 0 {
+		n.ahead = 0
+	}
+	if n.passes++; n.passes > passesMax {
+		l.tellNext(n, 1, now)
 	}
 }
 
-func (n *line) patience() time.Duration {
-	return min(patienceFactor*max(n.attempt, slowAttempt), waitMax)
+// giveUpAhead ends the wait of those who stood aside for an attempt that has not changed the key.
+func (l *Lines) giveUpAhead(n *line) {
+	for i := 0; i < n.waiters.Len() && n.ahead != 0; i++ {
+		if w := *n.waiters.At(i); w.base == n.ahead {
+			l.tell(n, w)
+		}
+	}
+	n.ahead = 0
 }
 
-// tellNext tells up to so many losers, and reports false if none was waiting.
-func (l *Lines) tellNext(n *line, most int) bool {
+// tellNext tells up to so many losers.
+func (l *Lines) tellNext(n *line, most int, now time.Time) {
 	told := 0
 	for told < most && n.waiters.Len() > 0 {
 		w := *n.waiters.At(0)
-		if n.waiters.DropFront(1); l.tell(w) {
+		if n.waiters.DropFront(1); l.tell(n, w) {
 			told++
 		}
 	}
-	return told > 0
+	if told > 0 {
+		n.held = true
+		n.noteTold(told, now)
+	}
+}
+
+func (n *line) noteTold(told int, now time.Time) {
+	if n.told == 0 {
+		n.toldAt = now
+	}
+	n.told, n.passes, n.movedAt = n.told+told, 0, now
 }
 
 // tell ends a wait, and reports whether that is news to a client.
-func (l *Lines) tell(w *waiter) bool {
+func (l *Lines) tell(n *line, w *waiter) bool {
 	if w.owner == nil {
 		return false
 	}
@@ -245,55 +288,7 @@ func (l *Lines) tell(w *waiter) bool {
 	}
 	w.owner, w.gone = nil, nil
 	l.bytes -= w.bytes
+	n.waiting--
 	l.waiting.Add(-1)
 	return news
-}
-
-// tend follows the keys, for as long as there are lines. The winner may be another node's client.
-func (l *Lines) tend() {
-	for pause, more := lookInterval, true; more; {
-		time.Sleep(pause)
-		l.mu.Lock()
-		began := time.Now()
-		more = l.look(began)
-		pause = min(max(lookInterval, lookShare*time.Since(began)), lookIntervalMax)
-		l.unlock()
-	}
-}
-
-func (l *Lines) look(now time.Time) (more bool) {
-	for key, n := range l.lines {
-		if n.waiters.Len() > 0 {
-			l.follow(n, now)
-		}
-		if !now.After(n.until) {
-			continue
-		}
-		n.told, n.until = min(impatience*max(n.told, losersFree), int(l.BytesMax/waiterBytes)), now.Add(n.patience())
-		if !l.tellNext(n, n.told) {
-			delete(l.lines, key)
-		}
-	}
-	for len(l.due) > 0 && !l.due[0].until.After(now) {
-		l.tell(heap.Pop(&l.due).(*waiter))
-	}
-	if more = len(l.lines) > 0; !more {
-		l.lines, l.due, l.tending = nil, nil, false
-	}
-	return more
-}
-
-// waiters is a heap.Interface, with the first that is due on top.
-type waiters []*waiter
-
-func (h waiters) Len() int           { return len(h) }
-func (h waiters) Less(i, j int) bool { return h[i].until.Before(h[j].until) }
-func (h waiters) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *waiters) Push(w any)        { *h = append(*h, w.(*waiter)) }
-
-func (h *waiters) Pop() any {
-	last := len(*h) - 1
-	w := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return w
 }

@@ -2,6 +2,7 @@ package rivals
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,40 +12,70 @@ import (
 
 const bytesMax = 128 << 20
 
-// contest has each of some rivals lose once, or try until it wins. It returns their attempts and the time that all took.
-func contest(ctx context.Context, rivals int, roundTrip time.Duration, retry bool) (int64, time.Duration) {
-	var version, attempts atomic.Int64
-	var nodes [3]Lines
+// A contest has the rivals of each of some keys begin at once. Each loses once, or tries until it wins.
+type contest struct {
+	nodes, keys, rivals int
+	atNode, atClient    time.Duration // make up a round trip
+	retry               bool
+	stay                bool // at one node
+}
+
+// run returns the attempts for each rival, and the time that all took.
+func (c contest) run(ctx context.Context) (float64, time.Duration) {
+	versions, nodes := make([]atomic.Int64, c.keys), make([]Lines, c.nodes)
 	for i := range nodes {
 		nodes[i].BytesMax = bytesMax
-		nodes[i].Version = func([]byte) int64 { return version.Load() }
+		nodes[i].Version = func(key []byte) int64 { return versions[key[0]].Load() + 1 }
 	}
+	var attempts atomic.Int64
 	var all sync.WaitGroup
 	began := time.Now()
-	for range rivals {
+	deadline, _ := ctx.Deadline()
+	for i := range c.keys * c.rivals {
+		key, at := []byte{byte(i / c.rivals)}, i
 		all.Go(func() {
-			for base, again := int64(0), true; again; base, again = version.Load(), retry {
-				node := &nodes[attempts.Add(1)%int64(len(nodes))]
-				if time.Sleep(roundTrip); version.CompareAndSwap(base, base+1) {
+			for base := int64(1); ; base = nodes[0].Version(key) {
+				if attempts.Add(1); !c.stay {
+					at++
+				}
+				node := &nodes[at%c.nodes]
+				time.Sleep(c.atClient + c.atNode)
+				won := versions[key[0]].CompareAndSwap(base-1, base)
+				if node.Ended(key, base, time.Now().Add(-c.atNode), won); won {
 					return
 				}
-				deadline, _ := ctx.Deadline()
-				node.Await(ctx, Loss{Key: []byte("k"), Took: roundTrip, Deadline: deadline})
+				if node.Await(ctx, Loss{Key: key, Base: base, Took: c.atNode, Deadline: deadline}); !c.retry {
+					return
+				}
 			}
 		})
 	}
 	all.Wait()
 	took := time.Since(began)
-	time.Sleep(2 * waitMax) // for the lines to go
-	return attempts.Load(), took
+	time.Sleep(4 * WaitMax) // for the lines to go
+	return float64(attempts.Load()) / float64(c.keys*c.rivals), took
 }
 
-func TestRivalsMakeAFewAttemptsEachAndTheKeyIsWrittenAsOften(t *testing.T) {
+func TestRivalsMakeAboutTwoAttemptsEachAndTheKeyIsWrittenEachRoundTrip(t *testing.T) {
+	for _, nodes := range []int{1, 3, 9} {
+		for _, stay := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c := contest{nodes: nodes, keys: 1, rivals: 200, atNode: slowAttempt, retry: true, stay: stay}
+				attempts, took := c.run(t.Context())
+				if t.Log(nodes, stay, attempts, took); attempts > 2+float64(nodes)/4 || took > time.Duration(c.rivals)*c.atNode*5/4 {
+					t.Errorf("%+v: %.1f attempts each in %v", c, attempts, took)
+				}
+			})
+		}
+	}
+}
+
+func TestClientsThatAreSlowerThanTheNodeAreNotAllToldAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const rivals, roundTrip = 100, 20 * time.Millisecond
-		attempts, took := contest(t.Context(), rivals, roundTrip, true)
-		if attempts > 8*rivals || took > rivals*roundTrip*11/10 {
-			t.Errorf("%d attempts in %v", attempts, took)
+		c := contest{nodes: 1, keys: 50, rivals: 25, atNode: slowAttempt, atClient: 10 * slowAttempt, retry: true}
+		attempts, took := c.run(t.Context())
+		if t.Log(attempts, took); attempts > 5 || took > time.Duration(c.rivals)*(c.atNode+c.atClient)*5/4 {
+			t.Errorf("%.1f attempts each in %v", attempts, took)
 		}
 	})
 }
@@ -52,7 +83,7 @@ func TestRivalsMakeAFewAttemptsEachAndTheKeyIsWrittenAsOften(t *testing.T) {
 func TestNobodyWaitsWhileAttemptsAreQuickOrRivalsFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for rivals, roundTrip := range map[int]time.Duration{100: slowAttempt - 1, 3 * losersFree: time.Second} {
-			if _, took := contest(t.Context(), rivals, roundTrip, false); took != roundTrip {
+			if _, took := (contest{nodes: 3, keys: 1, rivals: rivals, atNode: roundTrip}).run(t.Context()); took != roundTrip {
 				t.Errorf("%d rivals took %v", rivals, took)
 			}
 		}
@@ -62,7 +93,7 @@ func TestNobodyWaitsWhileAttemptsAreQuickOrRivalsFew(t *testing.T) {
 func TestLosersWhoGiveUpHoldTheRestForOnlyAFewRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 20 * time.Millisecond
-		if _, took := contest(t.Context(), 1000, roundTrip, false); took > roundTrip+4*(patienceFactor*roundTrip+2*lookInterval) {
+		if _, took := (contest{nodes: 3, keys: 1, rivals: 1000, atNode: roundTrip}).run(t.Context()); took > 13*roundTrip {
 			t.Errorf("they took %v", took)
 		}
 	})
@@ -72,7 +103,7 @@ func TestALoserIsToldWellBeforeItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
-		if _, took := contest(ctx, 100, 100*time.Millisecond, false); took != 150*time.Millisecond {
+		if _, took := (contest{nodes: 3, keys: 1, rivals: 100, atNode: 100 * time.Millisecond}).run(ctx); took != 150*time.Millisecond {
 			t.Errorf("they took %v", took)
 		}
 	})
@@ -80,7 +111,8 @@ func TestALoserIsToldWellBeforeItsDeadline(t *testing.T) {
 
 func TestThoseWhoWaitHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, loss := Lines{BytesMax: bytesMax, Version: func([]byte) int64 { return 1 }}, Loss{Key: []byte("k"), Took: time.Second, Bytes: bytesMax / 4}
+		l, loss := Lines{BytesMax: bytesMax, Version: func([]byte) int64 { return 2 }}, Loss{Key: []byte("k"), Base: 1, Took: time.Second, Bytes: bytesMax / 4}
+		l.Ended(loss.Key, 1, time.Now().Add(-loss.Took), false)
 		var told atomic.Int64
 		for range 10 {
 			go func() {
@@ -91,7 +123,7 @@ func TestThoseWhoWaitHoldBoundedMemory(t *testing.T) {
 		if synctest.Wait(); told.Load() != 7 {
 			t.Errorf("%d of 10 wait", 10-told.Load())
 		}
-		time.Sleep(2 * waitMax)
+		time.Sleep(2 * WaitMax)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.bytes != 0 || l.lines != nil {
@@ -108,9 +140,11 @@ type held struct {
 
 func hold(losers int, took time.Duration, gone *atomic.Bool) *held {
 	h := &held{Lines: Lines{BytesMax: bytesMax}}
+	h.version.Store(2)
 	h.Version, h.Told = func([]byte) int64 { return h.version.Load() }, func(owners []any) { h.told.Add(int64(len(owners))) }
 	for i := range losersFree + losers {
-		h.Hold(Loss{Key: []byte("k"), Took: took, Gone: gone}, i)
+		h.Ended([]byte("k"), 1, time.Now().Add(-took), false)
+		h.Hold(Loss{Key: []byte("k"), Base: 1, Took: took, Gone: gone}, i)
 	}
 	return h
 }
@@ -119,10 +153,10 @@ func TestOneSlowRetryStartsNoStampede(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const losers, roundTrip = 1000, 50 * time.Millisecond
 		h := hold(losers, roundTrip, nil)
-		if time.Sleep(5 * roundTrip); h.told.Load() != impatience*losersFree {
+		if time.Sleep(3 * roundTrip); losersFree+h.told.Load() != impatience*losersFree {
 			t.Errorf("%d were told", h.told.Load())
 		}
-		if time.Sleep(3 * waitMax); h.told.Load() != losers {
+		if time.Sleep(3 * WaitMax); h.told.Load() != losers {
 			t.Errorf("%d were told in the end", h.told.Load())
 		}
 	})
@@ -132,17 +166,17 @@ func TestATurnIsNotSpentOnALoserThatHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gone := new(atomic.Bool)
 		h := hold(10, time.Second, gone)
-		h.Hold(Loss{Key: []byte("k"), Took: time.Second}, "patient")
+		h.Hold(Loss{Key: []byte("k"), Base: 1, Took: time.Second}, "patient")
 		gone.Store(true)
 		h.version.Add(1)
-		if time.Sleep(2 * lookInterval); h.told.Load() != 11 {
+		if h.Ended([]byte("k"), 2, time.Now().Add(-time.Second), true); h.told.Load() != 11 {
 			t.Errorf("%d of 11 were told", h.told.Load())
 		}
-		time.Sleep(3 * waitMax)
+		time.Sleep(3 * WaitMax)
 	})
 }
 
-func TestAFewAttemptsThatCanWinGoAheadAndTheRestAside(t *testing.T) {
+func TestOneAttemptThatCanWinGoesAheadAndTheRestAside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, key, places := hold(10, time.Second, nil), []byte("k"), map[Place]int{}
 		h.version.Store(5)
@@ -150,24 +184,57 @@ func TestAFewAttemptsThatCanWinGoAheadAndTheRestAside(t *testing.T) {
 			t.Error("one that nobody waits for has the wrong place")
 		}
 		for range 10 {
-			places[h.PlaceOf(key, 5)]++
+			if places[h.PlaceOf(key, 5)]++; h.PlaceOf(key, 99) != Ahead {
+				t.Error("one whose client may know more stands aside")
+			}
 		}
-		if places[Ahead] != losersFree || places[Aside] != 10-losersFree {
+		if places[Ahead] != 1 || places[Aside] != 9 {
 			t.Error(places)
 		}
-		if time.Sleep(3 * waitMax); h.PlaceOf(key, 4) != Usual {
+		if time.Sleep(3 * WaitMax); h.PlaceOf(key, 4) != Usual {
 			t.Error("the line has not ended")
 		}
 	})
 }
 
-func TestTheNextLoserHearsOfAWinAtOnce(t *testing.T) {
+func TestAnAttemptWhoseCompareHoldsWaitsOnlyForTheOneAhead(t *testing.T) {
+	for _, isStuck := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h, key := hold(1000, slowAttempt, nil), []byte("k")
+			var isTold atomic.Bool
+			h.mu.Lock()
+			h.Told = func(owners []any) { isTold.CompareAndSwap(false, slices.Contains(owners, "holds")) }
+			h.mu.Unlock()
+			holds := Loss{Key: key, Base: 2, Took: slowAttempt}
+			if h.Hold(holds, "first") || h.PlaceOf(key, 2) != Ahead || h.PlaceOf(key, 2) != Aside || !h.Hold(holds, "holds") {
+				t.Error("it must wait while another is ahead, and only then")
+			}
+			if isStuck {
+				time.Sleep(3 * slowAttempt)
+			} else {
+				h.Ended(key, 2, time.Now(), false)
+			}
+			if !isTold.Load() || h.PlaceOf(key, 2) != Ahead {
+				t.Error("it waits behind the losers")
+			}
+			time.Sleep(3 * WaitMax)
+		})
+	}
+}
+
+func TestTheNextLoserHearsAtOnceOfAWinHereAndNowAndThenOfOnesElsewhere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := hold(10, time.Second, nil)
-		h.version.Add(1)
-		if h.Won([]byte("k")); h.told.Load() != 1 {
+		h := hold(10, slowAttempt, nil)
+		if h.Ended([]byte("k"), h.version.Add(1)-1, time.Now().Add(-slowAttempt), true); h.told.Load() != 1 {
 			t.Errorf("%d were told", h.told.Load())
 		}
-		time.Sleep(3 * waitMax)
+		for range passesMax * 5 / 2 {
+			h.version.Add(1)
+			time.Sleep(slowAttempt)
+		}
+		if h.told.Load() != 3 {
+			t.Errorf("%d were told", h.told.Load())
+		}
+		time.Sleep(3 * WaitMax)
 	})
 }
