@@ -82,13 +82,13 @@ func (q Quota) admitsNamedLock(s *State, c *Command, changes []entry.KeyValue) b
 		return c.Target == pb.Compare_CREATE && c.Result == pb.Compare_EQUAL && c.GetCreateRevision() == 0 && bytes.Equal(c.Key, kv.Key)
 	}
 	after := s.usage().plus(growthOf(nil, kv))
-	return kv.Lease != 0 && kv.Version == 1 && keyValueBytes(kv) <= placeBytesMax && !isPlace(kv) && slices.ContainsFunc(c.Transaction().Compare, isAbsent) &&
+	return kv.Lease != 0 && kv.Version == 1 && keyValueBytes(kv) <= placeBytesMax && !IsPlace(kv.Key, kv.Lease) && slices.ContainsFunc(c.Transaction().Compare, isAbsent) &&
 		(q.Bytes <= 0 || after.bytes-s.places <= q.Bytes+q.placesBytes()) && share(after.memory, q.MemoryBytes) < commonMemory
 }
 
 // placeBytes returns what kv, which may be nil, takes of the room for places.
 func placeBytes(kv *entry.KeyValue) int64 {
-	if kv == nil || kv.Lease == 0 || keyValueBytes(kv) > placeBytesMax || !isPlace(kv) {
+	if kv == nil || kv.Lease == 0 || keyValueBytes(kv) > placeBytesMax || !IsPlace(kv.Key, kv.Lease) {
 		return 0
 	}
 	return keyValueBytes(kv)

@@ -27,13 +27,13 @@ type vacancy struct {
 	revision int64
 }
 
-// isPlace reports whether kv is named for its lease, as etcd's locks and elections name their keys.
-func isPlace(kv *entry.KeyValue) bool {
+// IsPlace reports whether a key is named for its lease, as etcd's locks and elections name theirs.
+func IsPlace(key []byte, lease int64) bool {
 	var buffer [24]byte
-	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, strconv.AppendInt(append(buffer[:0], '/'), kv.Lease, 16))
+	return lease != 0 && bytes.HasSuffix(key, strconv.AppendInt(append(buffer[:0], '/'), lease, 16))
 }
 
-// mayBePlace is isPlace for any lease, since a Proclaim can move a place to another.
+// mayBePlace is IsPlace for any lease, since a Proclaim can move a place to another.
 func mayBePlace(kv *entry.KeyValue) bool {
 	return kv.Lease != 0 && bytes.HasSuffix(bytes.TrimRight(kv.Key, "-0123456789abcdef"), []byte("/"))
 }

@@ -191,7 +191,7 @@ func (s electionService) Observe(r *v3electionpb.LeaderRequest, stream v3electio
 			}
 			winner, told = e.Kv.Key, e.Kv.ModRevision
 			return send(&v3electionpb.LeaderResponse{Header: s.header(told), Kv: e.Kv})
-		}, notice)
+		}, notice, func() {})
 		if err != nil {
 			return err
 		}

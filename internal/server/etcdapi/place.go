@@ -31,7 +31,7 @@ import (
 //  1. A put has a revision from a time when its caller still waited. The leader refuses it if the key has changed
 //     since, or come and gone. That is the revision in its id, since a ping may end at a proxy or a balancer.
 //     For a call that brings no id, it is one that this node read before the caller answered a ping.
-//  2. A withdrawal has the revision of its put, and every later call puts the key again.
+//  2. A withdrawal has the revision of its put, and every later call puts the key again, or adopts it: see adopt.go.
 //  3. A balancer may deliver one copy twice. Both then get the verdict on one put, so each marks its own, and only
 //     the one that has made the put may wait in that place, or withdraw it.
 
@@ -70,6 +70,9 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 		caller, refusal := q.checkAccess(ctx, state, anyUser)
 		id = ownedBy(id, caller, refusal)
 		own, since := state.Get(p.key), id.Since
+		if own != nil {
+			p.replaced = own.ModRevision
+		}
 		if state.IsOpen(id) {
 			if err := q.ConfirmCaller(ctx); err != nil && stays {
 				return frontend.ErrUnknown // a refusal would call off the other copies
@@ -134,7 +137,7 @@ func (q lockQueue) put(ctx context.Context, p *waiter, value []byte, since int64
 
 // notePut takes the revision of p's put, which may have been made long ago, by another copy. A key that was created after it is another place.
 func (q lockQueue) notePut(p *waiter, revision int64) {
-	p.put, p.created = revision, revision
+	p.put, p.created, p.withdrawalID = revision, revision, withdrawalID(p.key, revision, revision)
 	if own := q.history.Current().Get(p.key); own != nil {
 		p.created = min(own.CreateRevision, revision)
 	}
@@ -183,7 +186,7 @@ func (q lockQueue) leave(p waiter, failure error) error {
 // withdraw undoes p's put, or calls it off, and reports whether it has. It goes on until the cluster has decided, or this node has stopped.
 func (q lockQueue) withdraw(p waiter) bool {
 	if p.put == 0 {
-		v, decided := q.insist(store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: p.pending, Repeat: true})
+		v, decided := q.insist(func() store.Proposal { return callOff(p.pending) })
 		if v.AppliedAt() == 0 {
 			return decided && v.Refusal != store.TooOld
 		}
@@ -192,20 +195,29 @@ func (q lockQueue) withdraw(p waiter) bool {
 		}
 		q.notePut(&p, v.AppliedAt())
 	}
-	v, decided := q.insist(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p)}})
+	if p.wasAdopted(q.history.Current()) {
+		return false
+	}
+	v, decided := q.insist(func() store.Proposal {
+		p.follow(q.history.Current())
+		return store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p)}, ID: p.withdrawalID, Caller: auth.Node}
+	})
 	return decided && v.Refusal == store.Accepted
 }
 
-// insist submits p, in the node's own name, until it has a verdict. It takes no turn among the clients' writes, as the put that it undoes has had one.
-func (s *Server) insist(p store.Proposal) (_ store.Result, decided bool) {
+// insist submits attempts at one of the node's own requests until it has a verdict. It takes no turn among the clients' writes, as the put that it undoes has had one.
+func (s *Server) insist(attempt func() store.Proposal) (_ store.Result, decided bool) {
 	lasting, end := context.WithCancel(context.Background())
 	defer end()
 	defer context.AfterFunc(s.running, func() { time.AfterFunc(withdrawTimeout, end) })()
-	for p.Caller = auth.Node; ; {
+	for {
+		p := attempt()
 		ctx, cancel := context.WithTimeout(lasting, s.options.WriteTimeout)
 		v, err := s.backend.Submit(ctx, p)
 		cancel()
-		if err == nil && v.Refusal != store.Overloaded && (v.Refusal != store.TooOld || !p.ID.IsZero()) {
+		state := s.history.Current()
+		lacksRoom := v.Refusal == store.Overloaded || v.Refusal == store.TooOld && (state.IsOpen(p.ID) || state.Remembers(p.ID))
+		if err == nil && !lacksRoom {
 			return v, true
 		}
 		if wait.Sleep(s.running, mathrand.N(2*withdrawPause)) != nil {

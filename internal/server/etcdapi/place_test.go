@@ -7,18 +7,23 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
+	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
+func isWithdrawal(p store.Proposal) bool {
+	return p.Command.Kind == store.KindTxn && p.Caller == auth.Node
+}
+
 // giveUpInAStall waits for a lock at another server of f's store, and gives up. It returns once that server has sent the
 // withdrawal, which is held back. The function that it returns lets that land, or loses it, and stops the server.
 func (f fixture) giveUpInAStall(t *testing.T, r *v3lockpb.LockRequest) (end func(lands bool)) {
 	sent, ended, lands := make(chan struct{}, 1), make(chan struct{}), false
 	stalled := serveFaulty(t, apitest.Faulty{Node: f.node, OnSubmit: func(_ context.Context, p store.Proposal) (store.Result, error) {
-		if p.ID.IsZero() { // as only a withdrawal's is
+		if isWithdrawal(p) {
 			select {
 			case sent <- struct{}{}:
 			default:
@@ -74,7 +79,6 @@ func TestAWaiterThatGivesUpInAStallLeavesTheQueueThoughItsNodeStops(t *testing.T
 }
 
 func TestALateWithdrawalDoesNotFreeAMutexThatItsLeaseHasTakenSince(t *testing.T) {
-	known.Bug(t, "withdrawal-2", "the lock has two holders")
 	f, ctx := serve(t), t.Context()
 	session := func() *concurrency.Session { return must(concurrency.NewSession(f.Client, concurrency.WithTTL(3600))) }
 	held, own := must(f.locks().Lock(ctx, f.lockRequest())), session()

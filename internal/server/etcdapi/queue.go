@@ -58,6 +58,9 @@ type waiter struct {
 	put     int64           // the revision at which the call has put it, or 0
 	mark    store.Digest    // of its last put, unless the call has a request id
 	pending store.RequestID // of a put whose outcome is unknown
+
+	replaced     int64           // the revision that the key had before, or 0
+	withdrawalID store.RequestID // is set with put
 }
 
 // acquire joins the queue, or finds the place that the lease already has, and returns
@@ -91,7 +94,7 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 	}
 	var header *pb.ResponseHeader
 	if err == nil {
-		header, err = q.awaitFirst(ctx, p, !stays && time.Since(began) < quickJoin)
+		header, err = q.awaitFirst(ctx, &p, !stays && time.Since(began) < quickJoin)
 	}
 	switch {
 	case err == nil, errors.Is(err, requestid.ErrPlaceLost):
@@ -116,7 +119,7 @@ func (q lockQueue) awaitOwnPlace(ctx context.Context, p waiter) (waiter, *pb.Res
 		return waiter{}, nil, requestid.ErrTooOld
 	}
 	p.created = own.CreateRevision
-	header, err := q.awaitFirst(ctx, p, true)
+	header, err := q.awaitFirst(ctx, &p, true)
 	return p, header, err
 }
 
@@ -142,7 +145,7 @@ func withCompare(condition *pb.Compare, c store.Command) *pb.TxnRequest {
 }
 
 // awaitFirst returns once nobody is ahead of p. synced says that this node's state has just been made linearizable.
-func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.ResponseHeader, error) {
+func (q lockQueue) awaitFirst(ctx context.Context, p *waiter, synced bool) (*pb.ResponseHeader, error) {
 	for ; ; synced = false {
 		state, _, err := q.read(ctx, 0, synced, mayRead(q.keys.Start, q.keys.End))
 		if err != nil {
@@ -163,7 +166,9 @@ func (q lockQueue) awaitFirst(ctx context.Context, p waiter, synced bool) (*pb.R
 		gone := func(key []byte) watch.Request {
 			return watch.Request{Range: entry.RangeOf(key, nil), Start: state.Revision() + 1, NoPut: true}
 		}
-		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, func(*mvccpb.Event) error { return errLookAgain }, nil); err != nil {
+		p.follow(state)
+		lookAgain, follow := func(*mvccpb.Event) error { return errLookAgain }, func() { p.follow(q.history.Current()) }
+		if err := q.watchEvents(ctx, []watch.Request{gone(ahead.Key), gone(p.key)}, lookAgain, nil, follow); err != nil {
 			return nil, err
 		}
 	}
@@ -196,7 +201,8 @@ var errLookAgain = errors.New("the queue must be read again")
 
 // watchEvents hands each event of some watches to f. It returns nil once f says errLookAgain, or compaction or damage
 // ends one of them. notice, unless it is nil, gets that cancellation, and now and then a revision through which f has had them all.
-func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error, notice func(*watch.Response) error) error {
+// tend is called every quietInterval.
+func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f func(*mvccpb.Event) error, notice func(*watch.Response) error, tend func()) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
@@ -215,6 +221,7 @@ func (q lockQueue) watchEvents(ctx context.Context, watches []watch.Request, f f
 	defer func() { cancel(nil); tending.Wait() }()
 	tending.Go(func() {
 		for wait.Sleep(ctx, quietInterval) == nil {
+			tend()
 			if err := q.checkPermitted(ctx); err != nil {
 				cancel(err)
 			} else if notice != nil {

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -127,6 +128,7 @@ type Server struct {
 	observers sync.Map // the set of a *context.CancelCauseFunc for each Observe
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
+	adoptions singleflight.Group // by request id: of two calls with one, the Backend is slow to answer the first
 
 	warnings        rate.Sometimes // keeps strangers from filling the log
 	gate            *quota.Gate
