@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,15 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
+
+func init() {
+	const line = "replication/replica/line.go"
+	mistakes = append(mistakes,
+		mistake{name: "a run of writes outgrows the backlog", story: "TestTwoCallersTakeTurns", edits: []edit{
+			{line, "min(runCostMax, r.BacklogRoom()/2/fair.BytesPerCost)", "int64(runCostMax)"}}},
+		mistake{name: "a run goes on behind a large write", story: "TestTwoCallersTakeTurns", edits: []edit{
+			{line, " || newest.Exceeds(&a.Proposal.Command, r.StepKeys)", ""}}})
+}
 
 // overloadedPlan has a leader that can decide a hundred writes a second.
 func overloadedPlan() plan {
@@ -119,6 +129,41 @@ func TestAModestCallerGoesAheadOfAFloodWhoseLateWritesAreDropped(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The leader takes several writes from its line at once, and each of these can stop it before the rest.
+func TestTwoCallersTakeTurnsThoughTheirWritesStopTheLine(t *testing.T) {
+	for name, large := range map[string]bool{"by filling the backlog": false, "by their size": true} {
+		t.Run(name, func(t *testing.T) {
+			p := usualPlan(3, 3)
+			p.requestGap = 100 * ms
+			if large {
+				p.config.StepKeys, p.computeTime = 0, 5*ms
+			} else {
+				p.config.BacklogBytes, p.valueBytes, p.bucketLatency = 4<<10, 3<<10, 10*ms
+			}
+			tell(t, p, func(w *world) {
+				w.idle = true
+				w.runFor(3 * second)
+				var writes [2][]*write
+				for range 12 {
+					for caller := range writes {
+						x, _ := w.put(w.holder().process, uint64(1+caller), 0)
+						writes[caller] = append(writes[caller], x)
+					}
+				}
+				w.finely("all are applied", func() bool {
+					var left [2]int
+					for caller := range writes {
+						left[caller] = len(slices.DeleteFunc(slices.Clone(writes[caller]), func(x *write) bool { return x.revision != 0 }))
+					}
+					w.expect(max(left[0], left[1])-min(left[0], left[1]) <= 2, fmt.Sprintf("neither is far ahead, with %v left", left))
+					return left == [2]int{}
+				})
+				w.idle = false
+			})
+		})
+	}
 }
 
 func TestAModestCallerDoesNotWaitForABacklogThatAnotherHasFilled(t *testing.T) {

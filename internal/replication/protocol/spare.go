@@ -11,6 +11,14 @@ func (m *Machine) SpareBacklogBytes() int64 {
 	return m.leader.spareBytes()
 }
 
+// BacklogRoom returns how many bytes a leader can append before writes must wait.
+func (m *Machine) BacklogRoom() int64 {
+	if m.leader == nil {
+		return 0
+	}
+	return max(m.BacklogBytes-m.leader.backlogBytes(), 0)
+}
+
 // spareBytes begins where the entry that filled the backlog ends, however large that was.
 func (l *leader) spareBytes() int64 {
 	spare := l.BacklogBytes / spareShare

@@ -116,15 +116,20 @@ func (r *Replica) decideWaiting() {
 	}
 }
 
-// decideRun decides the next few writes, after looking their keys up together.
+// decideRun decides the next few writes, after looking their keys up together. The run ends with one that may stop the line, by its
+// size or by filling the backlog. Any behind that would have had their turns for nothing, and it could be the same ones each time.
 func (r *Replica) decideRun(crowded bool) {
-	run := make([]arrival, 0, prefetchWrites)
-	for cost := int64(0); len(run) < max(r.runLength, 1) && cost < runCostMax; {
+	run, newest := make([]arrival, 0, prefetchWrites), r.unsealed()
+	left := min(runCostMax, r.BacklogRoom()/2/fair.BytesPerCost) // an entry is larger than its write
+	for {
 		a, share := r.waiting.Pop(fair.Unlimited, crowded)
 		if share == nil {
 			break
 		}
-		run, cost = append(run, a), cost+a.cost
+		run, left = append(run, a), left-a.cost
+		if len(run) >= r.runLength || left <= 0 || newest == nil || newest.Exceeds(&a.Proposal.Command, r.StepKeys) {
+			break
+		}
 	}
 	r.prefetchRun(run)
 	var now entry.Stamp // which holds for a whole run
