@@ -51,6 +51,8 @@ func init() {
 			{dismissal, "if noCaretaker && ", "if noCaretaker && false && "}}},
 		mistake{name: "a caretaker that is heard is dismissed early", story: "TestACaretakerAnswersReadsForMinutes", edits: []edit{
 			{dismissal, "return m.ward.epoch > m.dismissed && ", "return false && "}}},
+		mistake{name: "a caretaker is dismissed early before its first answers", story: "TestANewCaretakerOutlasts", edits: []edit{
+			{dismissal, "c != nil && m.now < c.since+m.quorumPatience()", "c != nil && false"}}},
 		mistake{name: "a voter obeys a winner that it has sealed out", story: "TestAWinnerThatWasSealedOutDismissesNobody", edits: []edit{
 			{dismissal, "if outdated && ", "if outdated && false && "}}},
 	)
@@ -213,6 +215,21 @@ func TestAVoterThatHasSavedItsLogVouchesForNoCaretaker(t *testing.T) {
 		other.weather = outOfReach
 		heal()
 		w.expect(w.readAllAlong(2*second, caretaker, bidder) == 1, "the other two answer every read")
+		w.clearWeather()
+	})
+}
+
+// The leader steps down late, since it hears only the bidder. That one has been asking at each heartbeat, which is less than a round trip.
+func TestANewCaretakerOutlastsTheRequestsToDismissItThatAreOnTheirWay(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		caretaker, bidder, other := w.leaveCaretaker(time.Hour)
+		heal := w.isolate(other)
+		w.path(caretaker, bidder).delay = 2 * w.config.Heartbeat
+		w.finely("the leader has stepped down", func() bool { return caretaker.process.replica.Route().Leader == "" })
+		w.runFor(second)
+		w.expect(w.readAllAlong(2*second, caretaker, bidder) == 1, "those two answer every read")
+		w.path(caretaker, bidder).delay = 0
+		heal()
 		w.clearWeather()
 	})
 }

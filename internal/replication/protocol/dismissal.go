@@ -84,8 +84,11 @@ func (m *Machine) dismissEarly() {
 	}
 }
 
-// hadCaretaker allows for a hiccup.
+// hadCaretaker allows for a hiccup, and for a new caretaker's wait for its first answers.
 func (m *Machine) hadCaretaker() bool {
+	if c := m.caretaker; c != nil && m.now < c.since+m.quorumPatience() {
+		return true
+	}
 	return m.ward.epoch > m.dismissed && m.now < m.ward.heardAt+m.quorumPatience()
 }
 
