@@ -88,7 +88,9 @@ func TestALightNodeGetsOnlyTheValuesThatItWants(t *testing.T) {
 		w.expectValuesOf(lights[0], 0)
 		w.expectValuesOf(inlet, 0, 1, 2, 3, 4, 5)
 		behind.process.want(2, 3)
-		w.runFor(100 * ms)
+		last := behind.process.replica.Status().Last
+		w.finely("an entry has come, which it answers with its wishes", func() bool { return behind.process.replica.Status().Last != last })
+		w.runFor(10 * ms)
 		w.expectValuesOf(behind, 2, 3)
 
 		for _, n := range lights[:2] {

@@ -105,11 +105,12 @@ type ownInterest struct {
 	toldTo string
 	toldAt MonoTime
 
+	weighed           int // entries, by this filter
 	bytes, spareBytes int // of a sample of the latest entries
 }
 
 // SetInterest says which large values this process wants while it is light.
-func (m *Machine) SetInterest(f *interest.Filter) { m.interest.filter = f }
+func (m *Machine) SetInterest(f *interest.Filter) { m.interest.filter, m.interest.weighed = f, 0 }
 
 // tellInterest answers a node that has filled an Append by another filter than the present one.
 func (m *Machine) tellInterest(to string, a *Append) {
@@ -123,12 +124,14 @@ func (m *Machine) tellInterest(to string, a *Append) {
 	}
 }
 
-// weigh notes, for some of the entries, whether they could be thin.
+// weigh notes, for some of the entries, whether they could be thin. It takes all of the first that a filter meets,
+// or the routes would go by a handful of entries, or by the filter before.
 func (own *ownInterest) weigh(e *entry.Entry) {
 	const oneIn, memory = 7, 64
-	if own.filter == nil || e.Checksum%oneIn != 0 {
+	if own.filter == nil || own.weighed >= memory && e.Checksum%oneIn != 0 {
 		return
 	}
+	own.weighed++
 	own.bytes += e.PlainBytes() - own.bytes/memory
 	if own.spareBytes -= own.spareBytes / memory; own.filter.CanSpare(e) {
 		own.spareBytes += e.PlainBytes() - len(e.Summary())
