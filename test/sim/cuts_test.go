@@ -52,6 +52,22 @@ func TestALeaderEmptiesTheVotersBeforeItGivesWayToNodesThatCannotSeal(t *testing
 	})
 }
 
+// The three hear the leader, which does not hear them, and so they restore what each head names. One is a voter, which cannot seal alone.
+func TestALeaderGivesWayThoughThePetitionersKeepRestoring(t *testing.T) {
+	p := cutPlan(5, 3)
+	p.datagrams, p.bucketLatency, p.config.RecentBytes, p.config.LaggardBytes, p.config.OldBytes = true, 200*ms, 1<<10, 0, 0
+	// In about one telling in three, the restores come too often for any change of the voters to end between them.
+	tellTimes(t, 3**tellings, p, func(w *world) {
+		voters := w.otherVoters()
+		own, majority, epoch := []*node{w.holder(), voters[0]}, append(w.learners(), voters[1]), w.head.Epoch
+		voters[0].restartWith(nil, false)
+		heal := w.cut(majority, own)
+		w.requireSteadyWrites(w.stallLimit())
+		w.expect(w.head.Epoch == epoch+1 && slices.Contains(majority, w.holder()), "the lead has moved once, to the larger side")
+		heal()
+	})
+}
+
 func TestALeaderStaysIfNoOtherSideIsLarger(t *testing.T) {
 	p := zonedPlan(3, "x", "y", "z", "x", "y", "z")
 	p.requestGap = 100 * ms
@@ -147,6 +163,8 @@ func init() {
 			{"replication/protocol/stepdown.go", "l.now + l.lateAfter(l.uploads.HeadTook())", "l.now + l.Lease"}}},
 		mistake{name: "a leader gives way to a side that is no larger", search: "TestCutSeeds", seed: 2, edits: []edit{
 			{petition, "p.record.Side <= heard || ", ""}}},
+		mistake{name: "a leader forgets a petition while its writer restores", story: "TestALeaderGivesWayThoughThePetitionersKeep", edits: []edit{
+			{petition, "l.now < l.petitionedAt+l.quorumPatience()", "l.now == l.petitionedAt"}}},
 		mistake{name: "a side counts nodes that do not hear it", story: "TestASideIsOnly", edits: []edit{
 			{petition, " && p.stance.HearsYou", ""}}},
 		mistake{name: "any side takes a released head", story: "TestAReleasedHeadGoes", edits: []edit{

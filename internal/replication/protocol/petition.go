@@ -131,7 +131,13 @@ func (l *leader) petitions(p *peer) bool {
 //
 // So when most nodes fall silent the voters stand for as long as a petition may take.
 // If no petitioner can close the epoch by then, the leader empties the voters before it goes.
+//
+// A petition lapses whenever its writer restores. If the wanted voters changed each time, no change of them would ever end.
 func (l *leader) yieldsToMajority() bool {
+	if l.petitioner() != nil {
+		l.petitionedAt = l.now
+	}
+	petitioned := l.silentSince != 0 && l.petitionedAt >= l.silentSince && l.now < l.petitionedAt+l.quorumPatience()
 	justOutnumbered := l.silentSince != 0 && l.now < l.silentSince+l.quorumPatience()
-	return l.petitioner() != nil || justOutnumbered && len(l.head.Voters) > 2 && !l.quorumActiveIn(l.head.Voters)
+	return petitioned || justOutnumbered && len(l.head.Voters) > 2 && !l.quorumActiveIn(l.head.Voters)
 }
