@@ -142,11 +142,13 @@ func TestAKeyLeaseThatIsRenewedAsALongCutEndsGainsNoneOfIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, usualPlan(3, 3), func(w *world) {
 				l, follower := w.quietKeyLease(2*second), w.follower()
-				heal := both(outage(w, nil), w.isolate(w.holder()))
+				epoch, heal, reconnect := w.head.Epoch, outage(w, nil), w.isolate(w.holder())
 				w.runFor(8 * second)
-				heal()
+				reconnect()
 				w.renewFor(follower, l, second)
+				heal() // no sooner, or a follower might seal, and a new leader gives each key lease its whole time again
 				w.runFor(l.ttl + 3*second)
+				w.expect(w.head.Epoch == epoch, "the leader stays")
 				w.expect(!l.alive, "the key lease has expired")
 				w.idle = false
 			})

@@ -246,6 +246,7 @@ func tellOfALateBidder(t *testing.T, serve func(w *world, late, other *node, ope
 		old, last := w.holder(), w.head
 		late, other := w.others(old)[0], w.others(old)[1]
 		makeSealsFinal(late, other)
+		old.weather.losesRecord = true // one that told of the next head would halt the second winner
 		w.finely("the leader puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch, last.Skipped}] != 0 })
 		other.weather = weather{refusesReads: true, losesRecord: true}
 		w.cut([]*node{old}, []*node{other})
