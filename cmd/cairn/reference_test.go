@@ -126,7 +126,7 @@ func scrapeLeader(t *testing.T) string {
 	port.PeerBytes(1)
 	port.Show(&admin.Sources{
 		Status: func() protocol.Status {
-			return protocol.Status{Leading: true, Followers: []protocol.FollowerStatus{{Name: varies, Live: true}}}
+			return protocol.Status{Leading: true, Followers: []protocol.FollowerStatus{{Name: varies, Via: varies, Live: true}}}
 		},
 		Limits: func() admin.Limits { return admin.Limits{Quota: store.Quota{Bytes: 1}} },
 		Calls: func() []grpcserver.Counts {
@@ -160,7 +160,7 @@ func TestTheReferenceHasEveryMetric(t *testing.T) {
 	checkReference(t, "metrics.md", "Metrics", page)
 }
 
-// describeLabel returns a metric's labels. One of Cairn's own has at most one, which comes with its values if they are fixed.
+// describeLabel returns a metric's labels. One of Cairn's own comes with its label's values, if it has only one and they are fixed.
 func describeLabel(metrics, name string) string {
 	var labels, values []string
 	for _, series := range regexp.MustCompile(`(?m)^`+name+`(?:_count)?\{(.*)\}`).FindAllStringSubmatch(metrics, -1) {

@@ -10,11 +10,12 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/format/parcel"
+	"github.com/cairn-kv/cairn/internal/process/pace"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/replication/wire"
 )
 
-// streamBetween returns a transport whose stream to the peer "to" is up, and the frames that arrive there.
+// streamBetween returns a transport whose stream to the peer "to" is up, and the frames that arrive there. That peer answers any call with a pace.
 func streamBetween(t *testing.T) (*transport.Transport, <-chan []byte) {
 	var records sync.Map
 	up, arrived := make(chan struct{}), make(chan []byte, 1<<10)
@@ -40,8 +41,9 @@ func streamBetween(t *testing.T) (*transport.Transport, <-chan []byte) {
 					arrived <- frame
 				}
 			},
-			Up:    func(string) { onUp() },
-			Hello: func(transport.Identity) {}, Down: func(string, bool) {}, Alive: func(string) {}, Sending: func(string) {},
+			Answer: func(context.Context, []byte) []byte { return pace.Reading{}.Encode() },
+			Up:     func(string) { onUp() },
+			Hello:  func(transport.Identity) {}, Down: func(string, bool) {}, Alive: func(string) {}, Sending: func(string) {},
 		})
 		t.Cleanup(started.Close)
 		return started, self.Address

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/process/pace"
@@ -47,7 +48,10 @@ func (m *member) judgePace(ctx context.Context, followers []protocol.FollowerSta
 	}
 }
 
-// askPaces returns the readings of the voters that answer promptly.
+// successorLagMax is less than a handover allows. A voter that is behind is short of work, and so would look the quickest.
+const successorLagMax = 200 * time.Millisecond
+
+// askPaces returns the readings of the voters that keep up, and answer promptly.
 func (m *member) askPaces(ctx context.Context, followers []protocol.FollowerStatus) map[string]pace.Reading {
 	ctx, cancel := context.WithTimeout(ctx, pace.Interval)
 	defer cancel()
@@ -55,7 +59,7 @@ func (m *member) askPaces(ctx context.Context, followers []protocol.FollowerStat
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, f := range followers {
-		if !f.Live || f.Standing != protocol.Voting {
+		if !f.Live || f.Standing != protocol.Voting || f.Lag >= successorLagMax {
 			continue
 		}
 		asking.Go(func() {

@@ -76,3 +76,19 @@ func TestAStarvedLeaderHandsOverToTheOneVoterThatIsNot(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 }
+
+func TestAVoterThatTrailsIsNotAskedForItsPace(t *testing.T) {
+	var m member
+	m.transport, _ = streamBetween(t)
+	answers := func(lag time.Duration) bool {
+		return len(m.askPaces(t.Context(), []protocol.FollowerStatus{{Name: "to", Live: true, Standing: protocol.Voting, Lag: lag}})) > 0
+	}
+	for began := time.Now(); !answers(successorLagMax - 1); { // it has only a second for each try
+		if time.Since(began) > time.Minute {
+			t.Fatal("one that keeps up is not")
+		}
+	}
+	if answers(successorLagMax) {
+		t.Error("it is")
+	}
+}

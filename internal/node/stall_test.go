@@ -27,10 +27,31 @@ func TestOnlyAFollowerThatStandsStillBehindItsLeaderHasStalled(t *testing.T) {
 		s, got := protocol.Status{Head: head.Head{Epoch: 1}, Committed: 1}, false
 		for now := c.step; now <= 2*stalledAfter; now += c.step {
 			c.change(&s)
-			got = clock.observe(&s, now) || got
+			got = clock.observe(&s, false, now) || got
 		}
 		if got != c.want {
 			t.Errorf("one that %s has stalled: %v", name, got)
 		}
+	}
+}
+
+func TestAFollowerThatMovesHasStalledOnceItHasBeenFarBehindThroughout(t *testing.T) {
+	var clock stall
+	clock.hear(&protocol.Relayed{Append: protocol.Append{Epoch: 1, Committed: 1}})
+	s, now := protocol.Status{Head: head.Head{Epoch: 1}}, time.Duration(0)
+	stalls := func(farBehind bool, d time.Duration) (stalled bool) {
+		for end := now + d; now < end; {
+			now, s.Committed = now+viewInterval, s.Committed+1
+			stalled = clock.observe(&s, farBehind, now)
+		}
+		return stalled
+	}
+	for range 3 {
+		if stalls(true, stalledAfter-viewInterval) || stalls(false, viewInterval) {
+			t.Fatal("it has, though it came near in time")
+		}
+	}
+	if !stalls(true, stalledAfter) || stalls(false, viewInterval) {
+		t.Error("it has not, or still has once it is near")
 	}
 }

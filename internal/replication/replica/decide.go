@@ -25,7 +25,7 @@ type Request struct {
 // the sender finds the verdict in the entry, whichever leader commits it.
 type Reply struct {
 	Serial uint64
-	// Busy says that the request was not looked at.
+	// Busy says that the request was not looked at. With no Serial, it says to hold writes until Committed is shown: see behind.go.
 	Busy bool
 	// Parked says that the write has arrived, and waits for a value. Another reply may follow.
 	Parked bool
@@ -45,6 +45,8 @@ type proposer struct {
 	absence    absence            // of clockEpoch
 	closed     bool               // see StopLeaseClock
 	openUntil  protocol.MonoTime  // see AnotherServed
+
+	tellBehindAt protocol.MonoTime
 }
 
 // unansweredRenewals counts the renewals that wait for this leader to be confirmed. A

@@ -48,6 +48,7 @@ type forwarder struct {
 	readsAt, urgentAt, writesAt protocol.MonoTime // when to try a busy leader again
 	mixedUntil                  protocol.MonoTime
 	sweepAt                     protocol.MonoTime
+	due                         entry.Index // see behind.go
 }
 
 func newForwarder(self head.Member) forwarder {
@@ -157,7 +158,7 @@ func (r *Replica) dispatch() (sent bool) {
 	}
 	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
 		r.route, r.readsAt, r.urgentAt, r.writesAt = route, 0, 0, 0
-		r.forwardBytes = r.WindowBytes
+		r.forwardBytes, r.due = r.WindowBytes, 0
 		r.requeueSent(now)
 	} else if now >= r.sweepAt {
 		if r.linkIsSlow(now - r.BucketTimeout) {
@@ -192,7 +193,7 @@ func (r *Replica) sendWrites(route *protocol.Route, now protocol.MonoTime) (sent
 		switch {
 		case len(r.heldUrgent) > 0 && now >= r.urgentAt:
 			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
-		case now < r.writesAt || !route.Accepting && !route.Queueing:
+		case now < r.writesAt || !route.Accepting && !route.Queueing || r.IsFarBehind():
 			return sent
 		case r.heldOutOfOrder:
 			// While the backlog stays full the leader takes a few writes at a time. One that

@@ -65,6 +65,9 @@ func (out emitter) replication(v *nodeState) {
 		out.labelled("follower_live", "At the leader, 1 while the follower answers.", oneIf(f.Live), "follower", f.Name)
 		if f.Live {
 			out.labelled("follower_lag_entries", "At the leader, entries that a live follower's disk lacks.", float64(v.lag(f)), "follower", f.Name)
+			out.labelled("follower_lag_seconds", "At the leader, how far that disk trails the commit.", f.Lag.Seconds(), "follower", f.Name)
+			out.emit(prometheus.GaugeValue, "follower_route", "At the leader, 1 with the node that sends a live follower its entries.", 1, prometheus.Labels{"follower": f.Name, "via": f.Via})
+			out.labelled("follower_thin", "At the leader, 1 while a live follower is spared the large values that it does not want.", oneIf(f.Thin), "follower", f.Name)
 		}
 	}
 }

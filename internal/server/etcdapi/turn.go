@@ -73,7 +73,11 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 	cost, _ := s.costOfWrite(&w.Command)
 	if cost == 0 {
 		defer grpcserver.CountSince(ctx, grpcserver.Quorum, time.Now())
-		return s.backend.Submit(ctx, w.Proposal)
+		v, err := s.backend.Submit(ctx, w.Proposal)
+		if v.Refusal == store.Overloaded && s.backend.Cluster().LeftBehind {
+			return store.Result{}, errWriteElsewhere
+		}
+		return v, err
 	}
 	now := time.Now()
 	if !s.claim(ctx, w, cost, now, now.Add(s.options.WriteTimeout)) {
@@ -95,8 +99,13 @@ func (s *Server) submitInTurn(ctx context.Context, w *write) (store.Result, erro
 	return v, err
 }
 
+var errWriteElsewhere = fmt.Errorf("%w: the cluster is going on without this node: write to another", store.ErrRefused)
+
 // turnedAway returns the outcome of a write that has never had its turn, here or at the leader.
 func (s *Server) turnedAway(t *quota.Ticket) (store.Result, error) {
+	if s.backend.Cluster().LeftBehind {
+		return store.Result{}, errWriteElsewhere
+	}
 	if !t.Dropped() {
 		s.turnedAwayLater.Add(1)
 	}
