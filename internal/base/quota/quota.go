@@ -225,6 +225,17 @@ func (a *Account) HasRoom(r Resource, n int64) bool {
 	return a.check(r, a.held[r].Load()+n, a.ledger.held[r].Load()+n, 1, 1) == nil
 }
 
+// CheckHeadroom refuses something that can end only by another of a's calls, unless a could still hold an eighth more.
+func (a *Account) CheckHeadroom(r Resource) error {
+	own := a.held[r].Load()
+	more := own/8 + 1
+	if err := a.check(r, own+more, a.ledger.held[r].Load()+more, 1, 1); err != nil {
+		a.ledger.refused[r].Add(1)
+		return fmt.Errorf("%w, and calls that wait must leave some room", err)
+	}
+	return nil
+}
+
 // Force is Take for what it is too late to refuse.
 func (a *Account) Force(r Resource, n int64) {
 	first, second := &a.held[r], &a.ledger.held[r]

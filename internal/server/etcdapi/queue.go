@@ -76,6 +76,9 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 		return waiter{}, nil, frontend.LimitError(err)
 	}
 	defer account.Release(quota.Streams, 1)
+	if err := account.CheckHeadroom(quota.Streams); err != nil { // many may have been let in at once, as one stream each
+		return waiter{}, nil, frontend.LimitError(err)
+	}
 	if lease == 0 {
 		granted, err := leaseService{Server: q.Server}.LeaseGrant(withGrantID(ctx), &pb.LeaseGrantRequest{TTL: extension.QueueLeaseSeconds})
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
@@ -66,14 +67,14 @@ func (s *Frontend) ClientFor(ctx context.Context) (*quota.Account, error) {
 	}
 	c := connectionOf(ctx)
 	if c == nil {
-		return s.accountOn(ctx, s.gatewayClient(ctx)), nil
+		return leavingRoom(ctx, s.accountOn(ctx, s.gatewayClient(ctx)))
 	}
 	if c.refusal != nil {
 		return nil, c.refusal
 	}
 	account := s.accountOn(ctx, c)
 	if !account.Anonymous() {
-		return account, nil
+		return leavingRoom(ctx, account)
 	}
 	// Honest clients make two calls without credentials. Behind a proxy they share
 	// a connection, and so its spare account, with any stranger's idle streams.
@@ -84,6 +85,16 @@ func (s *Frontend) ClientFor(ctx context.Context) (*quota.Account, error) {
 		return c.follower(), nil
 	}
 	return account, nil
+}
+
+// leavingRoom returns a, unless the call is one more waiter for a lock, which could keep the holder's Unlock out.
+func leavingRoom(ctx context.Context, a *quota.Account) (*quota.Account, error) {
+	if requestid.Queues(grpcserver.CallOf(ctx).Method()) && !a.Anonymous() {
+		if err := a.CheckHeadroom(quota.Streams); err != nil {
+			return nil, LimitError(err)
+		}
+	}
+	return a, nil
 }
 
 func hasRoomForACall(a *quota.Account) bool {
