@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
 // Delivering a revision costs one match for each pair of a change and a watcher of its
@@ -34,11 +35,11 @@ func (g *group) overlaps(record entry.Record) []overlap {
 
 // deliverOversize delivers a record that has too many matches for a plan. It lists
 // one member's events at a time, and only once that member's stream has room.
-func (g *group) deliverOversize(record entry.Record, compacted int64, offer offerFunc) {
+func (g *group) deliverOversize(record entry.Record, compacted int64, unpack history.Unpacker, offer offerFunc) {
 	changes, shared := make([]change, len(record.Changes)), g.shared.of(record)
 	loader := noWaitLoader{history: g.history, budget: atHandBytesMax}
 	for i := range changes {
-		changes[i] = changeOf(record, i, compacted, shared)
+		changes[i] = changeOf(record, i, compacted, shared, unpack)
 	}
 	var (
 		wanted []int

@@ -115,6 +115,7 @@ func (g *group) cursor(m *member) int64 { return max(m.from, g.next) }
 // the work of delivering, so a pass has many made at once, ahead of itself.
 type matchList struct {
 	records []entry.Record
+	unpack  history.Unpacker // for those, or nil; it outlasts discard
 	// oversize says that there is one record, with too many matches to list as debts.
 	oversize  bool
 	compacted int64
@@ -185,7 +186,7 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 		if p.count > g.matchesMax+len(g.members) {
 			return false
 		}
-		c := changeOf(record, i, p.compacted, shared)
+		c := changeOf(record, i, p.compacted, shared, p.unpack)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
 		wantsPrevious := false
 		for _, in := range p.hits {
@@ -236,7 +237,7 @@ func (p *matchList) discard() {
 	clear(p.events)
 	clear(p.debts)
 	if p.records, p.events, p.debts, p.revisions = nil, p.events[:0], p.debts[:0], p.revisions[:0]; cap(p.debts) > debtsKeptMax {
-		*p = matchList{}
+		*p = matchList{unpack: p.unpack}
 	}
 }
 
@@ -254,7 +255,7 @@ func (g *group) carryOut(p *matchList, offer offerFunc) (delivered int) {
 	g.unfilled.trim(g.unfilledBytesMax)
 	g.unfilled.add(&p.loader.gaps)
 	if p.oversize {
-		g.deliverOversize(p.records[0], p.compacted, offer)
+		g.deliverOversize(p.records[0], p.compacted, p.unpack, offer)
 	}
 	debts, bytes := p.debts, int64(0)
 	for _, r := range p.revisions {
@@ -312,12 +313,14 @@ func (g *group) offerRun(offer offerFunc) {
 type change struct {
 	kv, previous *entry.KeyValue
 	eventPair
-	shared    *sharedEvents // or nil
-	index, of int           // its place among the record's changes, and their number
+	shared *sharedEvents    // or nil
+	unpack history.Unpacker // or nil
+	record entry.Record
+	index  int // among its changes
 }
 
-func changeOf(record entry.Record, i int, compacted int64, shared *sharedEvents) change {
-	c := change{kv: &record.Changes[i], shared: shared, index: i, of: len(record.Changes)}
+func changeOf(record entry.Record, i int, compacted int64, shared *sharedEvents, unpack history.Unpacker) change {
+	c := change{kv: &record.Changes[i], shared: shared, unpack: unpack, record: record, index: i}
 	// What the compaction revision replaced is compacted, and etcd leaves it out.
 	if record.Revision > compacted {
 		c.previous = record.Previous[i]
@@ -340,11 +343,15 @@ func (c *change) event(withPrevious bool, loader *noWaitLoader) Event {
 	if withPrevious && c.previous != nil {
 		event, previous = &c.withPrevious, c.previous
 	}
-	switch {
-	case *event != nil:
-	case c.shared != nil:
-		*event = c.shared.event(c.kv, previous, c.index, c.of)
-	default:
+	if *event != nil {
+		return *event
+	}
+	if c.unpack != nil {
+		c.unpack(c.record, c.index, previous != nil)
+	}
+	if c.shared != nil {
+		*event = c.shared.event(c.kv, previous, c.index, len(c.record.Changes))
+	} else {
 		*event = loader.encode(c.kv, previous)
 	}
 	return *event

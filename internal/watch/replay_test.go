@@ -353,6 +353,38 @@ func TestAWatcherOfATenthOfTheKeysReadsLittleMoreThanATenthOfHistory(t *testing.
 	})
 }
 
+// A pass unpacks a previous value only for a member that is owed it, and has planned ahead by the time that one boards.
+func TestAWatcherThatBoardsAPassGetsThePreviousValuesFromTheSameChunks(t *testing.T) {
+	const keys, rounds = 12, 10
+	for _, matchesMax := range []int{0, 1} { // with which a deletion has too many for a plan
+		sizes := historytest.Options{RecentBytes: 1, BlockBytes: 8 << 10, WholeChunks: true, LightBytes: 1}
+		run(t, sizes, Options{MatchesMax: matchesMax}, func(r rig) {
+			for round := range rounds {
+				for key := range keys {
+					r.Put(machine(key), strings.Repeat(fmt.Sprint(round, key), 1000))
+				}
+				if round%2 == 1 {
+					r.Delete("machine/", "machine0")
+				}
+				r.Flush()
+				time.Sleep(time.Second) // for the index
+			}
+			r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
+			r.Bucket.Reads.Store(0)
+			first, second := r.connect(), r.connect()
+			first.watch(Request{Range: prefix("machine/"), Start: 1})
+			time.Sleep(bucketLatency / 2)
+			second.watch(Request{Range: prefix("machine/"), Start: 5, PrevKV: true})
+			settle()
+			first.verify()
+			second.verify()
+			if reads := r.Bucket.Reads.Load(); reads > 2*rounds { // each chunk, and its footer
+				r.t.Fatalf("%d chunks took %d reads", rounds, reads)
+			}
+		})
+	}
+}
+
 func TestAWatcherThatBoardsANarrowPassGetsItsOwnValues(t *testing.T) {
 	withLongValues(t, func(r rig, _ int64) {
 		first, second := r.connect(), r.connect()

@@ -147,13 +147,24 @@ func decode(frame, into []byte) ([]byte, error) {
 	return d.DecodeAll(frame, into)
 }
 
+// The decoder copies in whole words only if it has room for a whole block, however short the value. That saves more than another copy costs.
+type roomyBuffer [snappyBlockBytes + decoderSlackBytes]byte
+
+var roomyBuffers = sync.Pool{New: func() any { return new(roomyBuffer) }}
+
 // UnZstd reports whether frame has filled just plain.
 func UnZstd(plain, frame []byte) bool {
-	out, err := decode(frame, plain[:0:len(plain)])
+	into := plain[:0:len(plain)]
+	if len(plain) <= snappyBlockBytes {
+		roomy := roomyBuffers.Get().(*roomyBuffer)
+		defer roomyBuffers.Put(roomy)
+		into = roomy[:0]
+	}
+	out, err := decode(frame, into)
 	if err != nil || len(out) != len(plain) {
 		return false
 	}
-	copy(plain, out) // which costs nothing if they are the same memory, as they should be
+	copy(plain, out) // which costs nothing if they are the same memory
 	return true
 }
 

@@ -178,6 +178,11 @@ func (p Packed) Wanted(q chunk.Query, scratch *Scratch) ([]entry.Record, error) 
 	})
 }
 
+// Unpack is [chunk.Decoder.Unpack] for a record that Wanted has returned in scratch.
+func (p Packed) Unpack(scratch *Scratch, r entry.Record, i int, withPrevious bool) {
+	scratch.decoder.Unpack(r, i, withPrevious, p.values)
+}
+
 // summaries is Wanted for all the records, and none of the values that are apart.
 func (p Packed) summaries(scratch *Scratch) ([]entry.Record, error) {
 	return p.decode(scratch, func() ([]entry.Record, error) { return scratch.decoder.Summaries(scratch.raw) })

@@ -45,17 +45,17 @@ func (c *Chase) Recent(from int64) (records []entry.Record, inMemory bool) {
 	return records, inMemory
 }
 
-// Scan is History.Scan, but may go on into records that are still recent.
-func (c *Chase) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit Visitor) (through int64, err error) {
+// Scan is History.Scan, but may go on into records that are still recent, and unpacks only what it is asked to.
+func (c *Chase) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit PackedVisitor) (through int64, err error) {
 	h := c.history
 	m, inMemory := h.bounds()
 	if through = inMemory - 1; c.missed {
 		through = max(through, min(max(m.Tip.Revision, h.archive.SpilledRevision()), h.Current().Revision()))
 	}
 	stopped := false
-	err = ignoreStop(h.query(ctx, chunk.Query{From: from, Through: through, Keys: keys}, func(records []entry.Record) func() bool {
+	err = ignoreStop(h.query(ctx, chunk.Query{From: from, Through: through, Keys: keys, Deferred: true}, func(records []entry.Record, unpack Unpacker) func() bool {
 		next := records[len(records)-1].Revision + 1
-		inOrder := visit(records)
+		inOrder := visit(records, unpack)
 		return func() bool {
 			if stopped = !inOrder(); stopped {
 				return false

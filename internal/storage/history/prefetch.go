@@ -183,7 +183,7 @@ func (b *batch) prefetch() {
 					b.fill(version, kv)
 				}
 			}
-		}))
+		}).packed())
 		return
 	}
 }

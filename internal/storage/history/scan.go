@@ -19,8 +19,9 @@ const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
 	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
 	ownReadAheadBytes = 16 << 20
-	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
-	cachedScanBytesMax = 1 << 30
+	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache. They come by way of the heap, and leave
+	// dirty pages on the log's disk, so the writes pay for both. See journal/255-what-slows-writes-in-a-storm.md.
+	cachedScanBytesMax = 64 << 20
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 256
 	// decodersMax bounds the cores that decompress for all readers: with more, a
@@ -43,6 +44,18 @@ func (o *Options) ownBytes(most int64) int64 {
 // called in order, until one returns false. The records' memory is used again
 // after that call.
 type Visitor func([]entry.Record) (inOrder func() bool)
+
+// An Unpacker readies the value of a record's change, and perhaps the previous one. It has one caller at a time.
+type Unpacker func(r entry.Record, change int, withPrevious bool)
+
+// A PackedVisitor is a Visitor whose records' values may be packed, and whose previous values may need loading, until it calls
+// unpack. That takes most of a scan's time, so it pays if some values are not needed. unpack lasts as long as the records.
+type PackedVisitor func(_ []entry.Record, unpack Unpacker) (inOrder func() bool)
+
+// packed is for a query that is not Deferred.
+func (v Visitor) packed() PackedVisitor {
+	return func(records []entry.Record, _ Unpacker) func() bool { return v(records) }
+}
 
 // inOrderVisitor returns a Visitor that does nothing in parallel, and never stops early.
 func inOrderVisitor(visit func([]entry.Record)) Visitor {
@@ -79,15 +92,15 @@ var errStopped = errors.New("stopped")
 // store.Compacted if the bucket no longer has them, and with an *archive.DamageError if it has lost them.
 func (h *History) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit Visitor) (through int64, err error) {
 	_, inMemory := h.bounds()
-	return inMemory - 1, ignoreStop(h.query(ctx, chunk.Query{From: from, Through: inMemory - 1, Keys: keys}, visit))
+	return inMemory - 1, ignoreStop(h.query(ctx, chunk.Query{From: from, Through: inMemory - 1, Keys: keys}, visit.packed()))
 }
 
 // query visits what q wants of the bucket and the spill.
-func (h *History) query(ctx context.Context, q chunk.Query, visit Visitor) error {
+func (h *History) query(ctx context.Context, q chunk.Query, visit PackedVisitor) error {
 	if q.Empty() {
 		return nil
 	}
-	return resuming(q.From, visit, func(from int64, visit Visitor) error {
+	return resuming(q.From, visit, func(from int64, visit PackedVisitor) error {
 		excerpts, err := h.excerpts(ctx, q.Within(from, q.Through))
 		if err != nil {
 			return err
@@ -101,11 +114,11 @@ func (h *History) query(ctx context.Context, q chunk.Query, visit Visitor) error
 
 // resuming calls read, which visits records from a revision on. If the spill is trimmed under it,
 // it calls read again for the records that are left, which the bucket then has.
-func resuming(from int64, visit Visitor, read func(from int64, visit Visitor) error) error {
+func resuming(from int64, visit PackedVisitor, read func(from int64, visit PackedVisitor) error) error {
 	for {
-		err := read(from, func(records []entry.Record) func() bool {
+		err := read(from, func(records []entry.Record, unpack Unpacker) func() bool {
 			next := records[len(records)-1].Revision + 1
-			inOrder := visit(records)
+			inOrder := visit(records, unpack)
 			return func() bool {
 				from = next
 				return inOrder == nil || inOrder()
@@ -170,7 +183,7 @@ func (h *History) Fetch(ctx context.Context, q chunk.Query, visit Visitor) error
 			continue
 		}
 		_, inMemory := h.bounds()
-		if err := h.query(ctx, q.Within(q.From, inMemory-1), visit); err != nil {
+		if err := h.query(ctx, q.Within(q.From, inMemory-1), visit.packed()); err != nil {
 			return ignoreStop(err)
 		}
 		q = q.Within(inMemory, q.Through)
@@ -288,7 +301,7 @@ type decoded struct {
 // Downloads run far ahead, since they are slow and compressed; decoding runs only
 // a little ahead. Both use their buffers again, since each collection that their
 // garbage caused would slow the writes.
-func (h *History) read(ctx context.Context, fetches []fetch, visit Visitor) error {
+func (h *History) read(ctx context.Context, fetches []fetch, visit PackedVisitor) error {
 	var (
 		decoding  inOrder[decoded]
 		held      int // bytes, of those
@@ -348,7 +361,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit Visitor) erro
 			records, err := b.Wanted(b.query, d.scratch)
 			if len(records) > 0 {
 				yield.Yield()
-				d.visit = visit(records)
+				d.visit = visit(records, func(r entry.Record, i int, withPrevious bool) { b.Unpack(d.scratch, r, i, withPrevious) })
 			}
 			return d, gapThrough(min(b.Last, b.query.Through), err)
 		})

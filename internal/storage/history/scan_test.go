@@ -1,9 +1,11 @@
 package history_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 )
@@ -101,6 +104,43 @@ func TestAShortScanThatStopsAndBeginsAgainRepeatsNoRequest(t *testing.T) {
 			t.Errorf("%d chunks took %d requests", chunks, requests.Load())
 		}
 	})
+}
+
+func TestAChaseUnpacksOnlyWhatItsReaderAsksFor(t *testing.T) {
+	const keys, rounds = 20, 6
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, WholeChunks: true})
+	for round := range rounds {
+		for key := range keys {
+			n.Put(rewrittenKey(key), strings.Repeat(fmt.Sprint(round, key), 1000))
+		}
+		if round%2 == 1 { // so that some previous values are in the same chunk, and some are differences
+			n.Flush()
+		}
+	}
+	written, visited := n.Records()[keys:], 0
+	chase := n.History.Chase()
+	defer chase.Close()
+	_, err := chase.Scan(t.Context(), written[0].Revision, nil, func(records []entry.Record, unpack history.Unpacker) func() bool {
+		return func() bool {
+			for _, r := range records {
+				kv, previous, want := &r.Changes[0], r.Previous[0], written[visited]
+				if kv.Value.Packed() != want.Changes[0].Value.Packed() || !previous.NeedsLoading() {
+					t.Errorf("revision %d is unpacked unasked", r.Revision)
+				}
+				if unpack(r, 0, false); !bytes.Equal(kv.Value.Stored(), want.Changes[0].Value.Bytes()) || !previous.NeedsLoading() {
+					t.Errorf("revision %d has not just its plain value", r.Revision)
+				}
+				if unpack(r, 0, true); previous.NeedsLoading() || !bytes.Equal(previous.Value.Stored(), want.Previous[0].Value.Bytes()) {
+					t.Errorf("revision %d lacks its previous value", r.Revision)
+				}
+				visited++
+			}
+			return true
+		}
+	})
+	if err != nil || visited != len(written) {
+		t.Errorf("visited %d records of %d: %v", visited, len(written), err)
+	}
 }
 
 // BenchmarkScan reads updates of 7 KB, with their previous values, from a bucket with S3's latency. Run it with -benchtime=1x.

@@ -19,6 +19,8 @@ type Query struct {
 	Picks []Pick
 	// Bulk says that few requests matter more than quick answers to them, as they always do without Picks.
 	Bulk bool
+	// Deferred says that the reader needs only some of those values, and will ask [Decoder.Unpack] for each.
+	Deferred bool
 }
 
 // A Pick is a revision, and some keys whose values are wanted of it. The zero KeyRange has all keys.

@@ -31,6 +31,8 @@ const (
 	versionBytesUsual = 24
 	// bytesBetweenYields take about a fifth of a millisecond to unpack.
 	bytesBetweenYields = 96 << 10
+	// A record with more than deferredChangesMax is unpacked at once, since Unpack looks at all its changes each time.
+	deferredChangesMax = 16
 )
 
 // placeOf is for a record that stores its previous values.
@@ -94,6 +96,7 @@ type Decoder struct {
 	places   []byte // of the last record's previous values
 	plain    []byte // the values that have been unpacked, or made whole
 	stored   [][]byte
+	unpacked int // bytes since the last yield
 }
 
 // Summaries returns all the records, without the values that are apart. Their entries may have no Bytes.
@@ -102,8 +105,8 @@ func (d *Decoder) Summaries(block []byte) ([]entry.Record, error) {
 }
 
 // Wanted returns the records with changes that q wants, and has the values that it wants plain. Their entries may have no Bytes.
+// If q is Deferred those values may be packed, and the ones that they replaced may need loading.
 func (d *Decoder) Wanted(block []byte, q Query, values *Values) ([]entry.Record, error) {
-	var loaded int // since the last yield
 	return d.decode(block, func(r entry.Record) (bool, error) {
 		own := q.Within(r.Revision, r.Revision)
 		if len(r.Changes) == 0 || own.Empty() {
@@ -114,19 +117,38 @@ func (d *Decoder) Wanted(block []byte, q Query, values *Values) ([]entry.Record,
 			if !own.wantsValue(kv.Key) {
 				continue
 			}
-			if loaded += kv.Value.Len(); loaded >= bytesBetweenYields {
-				yield.Yield()
-				loaded = 0
+			err := loadStored(kv, values)
+			if err == nil && !(q.Deferred && len(r.Changes) <= deferredChangesMax) {
+				err = d.unpack(r, i, d.places[i] == apart, values)
 			}
-			if err := d.loadPlain(kv, values); err != nil {
-				return false, err
-			}
-			if err := d.loadPrevious(r, i, kv.Value.Stored(), values); err != nil {
+			if err != nil {
 				return false, err
 			}
 		}
 		return true, nil
 	})
+}
+
+// Unpack does what a Deferred query has left undone for a change whose value it wanted, with or without the version that
+// it replaced. What cannot be unpacked stays as it is, so whoever uses it finds that out, or looks for it elsewhere.
+func (d *Decoder) Unpack(r entry.Record, i int, withPrevious bool, values *Values) {
+	if len(r.Changes) <= deferredChangesMax {
+		previous := r.Previous[i]
+		_ = d.unpack(r, i, withPrevious && previous.NeedsLoading() && IsApart(previous.Value) && r.StoresPrevious(), values)
+	}
+}
+
+// unpack makes a change's value plain, and perhaps loads the previous one, which is then apart.
+func (d *Decoder) unpack(r entry.Record, i int, withPrevious bool, values *Values) error {
+	if d.unpacked >= bytesBetweenYields {
+		yield.Yield()
+		d.unpacked = 0
+	}
+	kv := &r.Changes[i]
+	if err := d.loadPlain(kv, values); err != nil || !withPrevious {
+		return err
+	}
+	return d.loadPrevious(r, i, kv.Value.Stored(), values)
 }
 
 // Whole returns all the records as they were given to the writer, and needs all the values. Each entry has memory of its own.
@@ -243,23 +265,25 @@ func (d *Decoder) readPrevious(r *codec.Reader, e *entry.Entry) []*entry.KeyValu
 	return slices.Clip(d.previous[first:])
 }
 
-// loadPlain gives kv its plain value, whether that is apart or has come packed.
-func (d *Decoder) loadPlain(kv *entry.KeyValue, values *Values) (err error) {
-	var stored []byte
-	if kv.NeedsLoading() {
-		stored, err = values.Stored(kv)
-	} else if kv.Value.Packed() {
-		stored = kv.Value.Stored()
-	}
-	if err != nil || stored == nil {
-		return err
-	}
-	if len(stored) == kv.Value.Len() {
-		*kv = *kv.WithValue(stored)
+// loadStored gives kv its value in the stored form, if that is apart.
+func loadStored(kv *entry.KeyValue, values *Values) error {
+	if !kv.NeedsLoading() {
 		return nil
 	}
+	stored, err := values.Stored(kv)
+	if err == nil {
+		*kv = *kv.WithValue(stored)
+	}
+	return err
+}
+
+// loadPlain gives kv its plain value, whether that is apart or has come packed.
+func (d *Decoder) loadPlain(kv *entry.KeyValue, values *Values) error {
+	if err := loadStored(kv, values); err != nil || !kv.Value.Packed() {
+		return err
+	}
 	start := d.makeRoom(kv)
-	grown, err := kv.ValueID().AppendPlain(d.plain, stored)
+	grown, err := kv.Value.AppendPlain(d.plain)
 	if err == nil {
 		d.plain, *kv = grown, *kv.WithValue(slices.Clip(grown[start:]))
 	}
@@ -268,17 +292,15 @@ func (d *Decoder) loadPlain(kv *entry.KeyValue, values *Values) (err error) {
 
 // makeRoom returns where in d.plain the value of kv will start. If that has to grow, the values so far stay where they are.
 func (d *Decoder) makeRoom(kv *entry.KeyValue) int {
+	d.unpacked += kv.Value.Len()
 	if needed := kv.Value.Len(); cap(d.plain)-len(d.plain) < needed {
 		d.plain = make([]byte, 0, max(needed, 2*cap(d.plain)))
 	}
 	return len(d.plain)
 }
 
-// loadPrevious loads what a change of the last record replaced, if that is apart. successor is the change's plain value.
+// loadPrevious loads what a change replaced, which is apart. successor is the change's plain value.
 func (d *Decoder) loadPrevious(r entry.Record, i int, successor []byte, values *Values) error {
-	if d.places[i] != apart {
-		return nil
-	}
 	kv := r.Previous[i]
 	it, err := values.item(itemID{r.Revision, uint32(i)})
 	if err != nil {
