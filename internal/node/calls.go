@@ -183,6 +183,7 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 			answer = c.localChunk(chunk)
 		}
 	case askUpload:
+		transport.EndTurn(ctx) // dozens wait for a slow bucket at once
 		answer = deputy.Answer(ctx, (*asDeputy)(c), c.archive, question[1:])
 	case askKeys:
 		answer = (*member)(c).keyReport().encode()

@@ -18,21 +18,28 @@ func (e *env) delegateChunk(epoch entry.Epoch, after entry.Position, records []e
 	for _, r := range records {
 		plainBytes, storedBytes = plainBytes+int64(r.PlainBytes()), storedBytes+int64(len(r.Bytes()))
 	}
-	order := deputy.Order{Cluster: e.peers.Cluster, Epoch: epoch, After: after, Last: records[len(records)-1].Position}
+	return e.delegate(epoch, after, records[len(records)-1].Position, plainBytes, storedBytes, built, done)
+}
+
+// delegate has a follower upload the entries through last, whose object takes about objectBytes, or returns nil.
+func (e *env) delegate(epoch entry.Epoch, after, last entry.Position, workBytes, objectBytes int64, built func(int64), done func(head.Chunk, error)) (cancel func()) {
+	order := deputy.Order{Cluster: e.peers.Cluster, Epoch: epoch, After: after, Last: last}
 	given := monotonic()
-	name := e.rota.Choose(given, order.Last, plainBytes, e.ableDeputies(order))
+	e.rota.Latency = e.replica.BucketLatency()
+	name := e.rota.Choose(given, last, workBytes, e.ableDeputies(order))
 	if name == "" {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
 	startRequest(e, func(c head.Chunk, err error) {
+		e.rota.Latency = e.replica.BucketLatency()
 		if e.rota.Done(name, given, monotonic(), err != nil) {
 			e.logger.Info("a follower was slow or failed to upload a chunk, so it is spared that for a while", "follower", name, "error", err)
 		}
 		done(c, err)
 	}, func(context.Context) (head.Chunk, error) {
 		defer cancel()
-		(*member)(e).do(func() { built(storedBytes) }) // which is about the object's size
+		(*member)(e).do(func() { built(objectBytes) })
 		go (*member)(e).cancelOnSilence(ctx, name, cancel)
 		return order.Send(ctx, e.archive, func(ctx context.Context, question []byte) ([]byte, error) {
 			return e.transport.Call(ctx, name, append([]byte{askUpload}, question...))
@@ -41,10 +48,10 @@ func (e *env) delegateChunk(epoch entry.Epoch, after entry.Position, records []e
 	return cancel
 }
 
-// ableDeputies returns the full followers that had the chunk before the last when the view was made, or nearly.
+// ableDeputies returns the full followers that were only a few chunks behind when the view was made.
 func (e *env) ableDeputies(o deputy.Order) (names []string) {
 	for _, f := range e.view.Load().status.Followers {
-		if f.Live && !f.Light && f.Synced+2*(o.Last.Index-o.After.Index) >= o.After.Index {
+		if f.Live && !f.Light && f.Synced+4*(o.Last.Index-o.After.Index) >= o.After.Index {
 			names = append(names, f.Name)
 		}
 	}

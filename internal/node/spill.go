@@ -59,6 +59,11 @@ func (e *env) ReplaySpill(from *store.State, done func(*store.State, error)) {
 }
 
 func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, built func(int64), done func(head.Chunk, error)) func() {
+	if after == c.After {
+		if cancel := e.delegate(epoch, after, c.Last, c.Bytes, c.Bytes, built, done); cancel != nil {
+			return cancel
+		}
+	}
 	return e.upload(epoch, built, done, func(ctx context.Context) (*archive.BuiltChunk, error) {
 		return e.archive.BuildSpilled(ctx, epoch, after, c, (*member)(e).searchBacklogs)
 	})

@@ -38,6 +38,7 @@ type plan struct {
 	computeTime   time.Duration // that work on more than StepKeys keys takes, beside the steps
 	linkLatency   time.Duration
 	diskLatency   time.Duration
+	spillTime     time.Duration // that packing and writing a few spilled chunks takes beyond that
 	bucketLatency time.Duration
 	drift         int64 // in thousandths
 	// A restore draws how many chunks it reads side by side: as few as two, as if they were huge, unless this is more.

@@ -61,7 +61,7 @@ func (p *process) SpillChunks(after entry.Position, chunks [][]entry.Record, don
 			pack(p.withPrevious(records))
 		})
 	}
-	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency), func() {
+	w.after(max(0, n.diskHangs-w.now)+n.luck.disk.about(w.diskLatency)+w.spillTime, func() {
 		if p.dead {
 			return
 		}

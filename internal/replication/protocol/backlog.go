@@ -14,9 +14,13 @@ import (
 // drains even if the writes could fill the link, and a drain that is faster builds up slack for its hiccups.
 const drainShare = 4
 
-// latencyInMemory is how long a working bucket may take to name a chunk before the entries that wait for it may be spilled.
-// BacklogBytes is meant to hold the writes of that time.
-const latencyInMemory = 2 * time.Second
+// A bucket is slow if it works, but takes slowLatency to name a chunk. BacklogBytes is meant for the writes of that time.
+// Behind a slow bucket the entries in the log count only by the memory that they hold, but for no less than one part in
+// slowShare of their size. To spill them instead, every node would have to pack every chunk, and write it once more.
+const (
+	slowLatency = 2 * time.Second
+	slowShare   = 8
+)
 
 // backlog is what a leader knows of the backlog on the disks.
 type backlog struct {
@@ -24,15 +28,56 @@ type backlog struct {
 	inDoubt   int64 // of the rest, what has been spilled since the bucket became late
 	spilled   int64 // the spill's size at the last step
 	disksFull bool  // this node, or too many voters, can spill no more
+
+	slowThrough entry.Index // the log's end when the bucket was last slow
 }
 
 // backlogBytes returns the size of the records that count toward BacklogBytes.
 func (l *leader) backlogBytes() int64 {
-	size := l.log.sizeAfter(l.storedTip().Index) + l.spill.size
+	size := l.unspilledBytes(l.log.lastIndex()) + l.spill.size
 	if !l.backlog.disksFull {
 		size -= min(max(l.backlog.excused, l.spilledOnTheWay()), l.spill.size)
 	}
 	return size
+}
+
+// unspilledBytes returns what the entries through index that only the log holds count for. They count by their memory
+// until the bucket has all that was written while it was slow, so that writes do not stop as it recovers.
+func (l *leader) unspilledBytes(through entry.Index) int64 {
+	if l.head.Tip.Index < l.backlog.slowThrough && !l.backlog.disksFull {
+		return l.unspilledMemory(through)
+	}
+	return l.unspilledSize(through)
+}
+
+// unspilledMemory is unspilledSize behind a slow bucket.
+func (m *Machine) unspilledMemory(through entry.Index) int64 {
+	from := min(m.storedTip().Index, through)
+	return max(m.log.memory(through)-m.log.memory(from), m.unspilledSize(through)/slowShare)
+}
+
+// headLatency returns how long a put of the head takes. The one under way counts as far as chunks have landed
+// beside it, so that a slow bucket shows early, and an outage does not pass for one.
+func (l *leader) headLatency() time.Duration {
+	if p := l.put; p != nil && p.landing == nil {
+		landedAt, _ := l.uploads.LastLanded()
+		return max(l.uploads.HeadTook(), landedAt-p.firstSent)
+	}
+	return l.uploads.HeadTook()
+}
+
+// BucketLatency returns how long the bucket takes to answer a leader's small put.
+func (m *Machine) BucketLatency() time.Duration {
+	if m.leader == nil {
+		return 0
+	}
+	return m.leader.headLatency()
+}
+
+// bucketSlow is false if the link is what limits the uploads.
+func (l *leader) bucketSlow() bool {
+	latency := l.headLatency()
+	return latency >= slowLatency/4 && l.uploads.Latency(latency) >= slowLatency
 }
 
 // spilledOnTheWay returns the size of the spilled chunks that wait only for the bucket's answers.
@@ -41,6 +86,9 @@ func (l *leader) spilledOnTheWay() int64 { return l.spill.sizeThrough(l.cut().In
 // planSpill decides how far the nodes spill, and how much of that is excused.
 func (l *leader) planSpill() {
 	b := &l.backlog
+	if l.bucketSlow() {
+		b.slowThrough = l.log.lastIndex()
+	}
 	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
 	late := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
 	outage := late && !l.chunksLand()
@@ -85,7 +133,7 @@ func (l *leader) spillWholeChunks(through entry.Index) {
 
 // latencyFillsBacklog reports whether half of the memory holds entries that wait only for the bucket's answers, while the link has room for more.
 func (l *leader) latencyFillsBacklog() bool {
-	return l.unspilledSize(l.cut().Index) >= l.BacklogBytes/2 && l.uploads.Latency() >= latencyInMemory && l.outageLeaseLeft() > 0
+	return l.unspilledBytes(l.cut().Index) >= l.BacklogBytes/2 && l.uploads.Latency(l.headLatency()) >= slowLatency && l.outageLeaseLeft() > 0
 }
 
 // chunksLand reports whether uploads still succeed as often as they should. The head, or one chunk, may then be late only because

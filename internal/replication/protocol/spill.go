@@ -132,7 +132,7 @@ func (m *Machine) unspilledSize(through entry.Index) int64 {
 // those that it has. It is restoring, or its disk is full or slow. Only committed entries count, so the
 // node never refuses the entry that would commit them. The leader's own limit bounds the others.
 func (m *Machine) spillStuck() bool {
-	return m.spill.through > m.storedTip().Index && m.unspilledSize(m.settled) >= m.BacklogBytes
+	return m.spill.through > m.storedTip().Index && m.unspilledMemory(m.settled) >= m.BacklogBytes
 }
 
 // spillBatch is how many chunks are spilled at a time. One processor could not pack the heaviest writes.

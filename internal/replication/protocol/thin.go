@@ -56,7 +56,7 @@ func (m *Machine) lastWhole() entry.Position {
 func (m *Machine) copySpillOverThin() {
 	s, c := m.source, &m.copying
 	leaderHasIt := s != nil && s.matched >= m.settled && s.spilled > m.storedTip().Index
-	if leaderHasIt && c.from == "" && m.unspilledSize(m.settled) >= m.BacklogBytes/2 {
+	if leaderHasIt && c.from == "" && m.unspilledMemory(m.settled) >= m.BacklogBytes/2 {
 		c.from, c.epoch = s.leader.Name, m.epoch
 	}
 }

@@ -14,8 +14,9 @@ import (
 
 // On a fast link a drain would take the disk and the processors from the writes, a window of chunks at a time.
 // So unless somebody waits for the bucket its chunks go at an even pace: drainSpeed times as fast as they were
-// written, or at DrainBytes if that is faster.
-const drainSpeed = 8
+// written, or at DrainBytes if that is faster. Under heavy writes that would fill the links that carry them, so
+// beyond drainSpeed times DrainBytes it slows down, as far as drainSpeedMin.
+const drainSpeed, drainSpeedMin = 8, 3
 
 // A cutter is a leader's queue of uploads, and its pace.
 type cutter struct {
@@ -60,7 +61,8 @@ func (l *leader) cutSpilled(urgent bool) bool {
 func (l *leader) drainPause(c spilledChunk) time.Duration {
 	pause := time.Duration(float64(time.Second) * float64(c.Bytes) / float64(l.DrainBytes))
 	if next, ok := l.spill.chunkAfter(c.Last.Index); ok {
-		pause = min(pause, max(0, time.Duration(next.Wall-c.Wall)*time.Millisecond/drainSpeed))
+		written := max(0, time.Duration(next.Wall-c.Wall)*time.Millisecond)
+		pause = min(max(written, pause)/drainSpeed, written/drainSpeedMin, pause)
 	}
 	return pause
 }
@@ -105,6 +107,7 @@ type chunkSource struct{ l *leader }
 func (s chunkSource) Now() time.Duration                 { return s.l.now }
 func (s chunkSource) Backoff(failures int) time.Duration { return s.l.backoff(failures) }
 func (s chunkSource) HeldBytesMax() int64                { return s.l.BacklogBytes }
+func (s chunkSource) BucketSlow() bool                   { return s.l.bucketSlow() }
 
 func (s chunkSource) Find(span upload.Span) upload.Span {
 	if c, spilled := s.l.spill.chunkAfter(span.After.Index); spilled && !s.l.log.contains(span.After) {

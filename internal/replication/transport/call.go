@@ -207,11 +207,21 @@ func (t *Transport) answerCalls(ctx context.Context, peer string, sock *socket, 
 		case <-ctx.Done():
 			return
 		}
+		endTurn := sync.OnceFunc(func() { <-turns })
 		var question []byte
 		if question, err = readBytes(conn, length); err == nil {
-			err = cmp.Or(writeFrame(conn, t.config.Answer(ctx, question)), sock.flush())
+			err = cmp.Or(writeFrame(conn, t.config.Answer(context.WithValue(ctx, endTurnKey{}, endTurn), question)), sock.flush())
 		}
-		<-turns
+		endTurn()
+	}
+}
+
+type endTurnKey struct{}
+
+// EndTurn is for a Config.Answer that may wait long, and whose memory has other bounds. Its call no longer holds up the peer's others.
+func EndTurn(ctx context.Context) {
+	if end, ok := ctx.Value(endTurnKey{}).(func()); ok {
+		end()
 	}
 }
 

@@ -48,6 +48,31 @@ func TestCallsTakeTurnsAndHoldUpNoStream(t *testing.T) {
 	callers.Wait()
 }
 
+func TestCallsThatEndTheirTurnsHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	var d directory
+	var begun, callers sync.WaitGroup
+	begun.Add(2 * callsMax)
+	a, b := d.start(t, "a"), d.start(t, "b", func(c *Config) {
+		c.Answer = func(ctx context.Context, question []byte) []byte {
+			EndTurn(ctx)
+			begun.Done()
+			begun.Wait()
+			return question
+		}
+	})
+	a.Meet("b", b.Address)
+	a.await("up", "b")
+	for i := range byte(2 * callsMax) {
+		callers.Go(func() {
+			if answer, err := a.Call(t.Context(), "b", []byte{i}); err != nil || !bytes.Equal(answer, []byte{i}) {
+				t.Errorf("call %d got %v: %v", i, answer, err)
+			}
+		})
+	}
+	callers.Wait()
+}
+
 func TestBothEndsOfACallMustHaveAKeyFromTheBucket(t *testing.T) {
 	t.Parallel()
 	var ours, theirs directory

@@ -46,6 +46,8 @@ type Source interface {
 	Backoff(failures int) time.Duration
 	// HeldBytesMax is what the chunks in flight may come to before no more are added, whatever the window.
 	HeldBytesMax() int64
+	// BucketSlow reports whether the bucket takes seconds to answer anything, while the link has room.
+	BucketSlow() bool
 	// Find returns the chunk to send for s, which may since have moved to a file that ends elsewhere.
 	Find(s Span) Span
 	// Put makes one attempt at a chunk that Find would leave as it is. It calls built, if it gets so far, and then done.
@@ -68,6 +70,7 @@ type upload struct {
 	Span
 	bytes   int64 // the Size, and the object's bytes once that is built
 	started time.Duration
+	among   int64 // the bytes in flight once it was last sent
 
 	copies   int      // in flight
 	cancels  []func() // for the copies that were sent since none was in flight
@@ -220,6 +223,7 @@ func (q *Queue) send(u *upload) {
 		u.cancels = nil
 	}
 	q.change(u, func() { u.copies++ })
+	u.among = q.inFlight
 	sent := q.source.Now()
 	// On a slow link a second copy would only take half of it from the first.
 	u.retryAt = sent + max(q.Timeout, 2*q.took)
@@ -242,6 +246,10 @@ func (q *Queue) answered(u *upload, took time.Duration, c head.Chunk, err error)
 	default:
 		q.change(u, func() { u.chunk = &c })
 		q.took, q.tookFor, q.tookAt = took, u.bytes, q.source.Now()
+		// By fit alone the window would take half a dozen round trips to open, which are now of seconds.
+		if took <= q.Timeout && q.source.BucketSlow() {
+			q.setWindow(max(q.window, windowSlack*u.among))
+		}
 		u.cancel()
 		for len(q.pending) > 0 && q.pending[0].chunk != nil {
 			q.land(*q.pending[0].chunk)

@@ -39,6 +39,8 @@ func (f *fakeSource) Now() time.Duration        { return f.now }
 func (f *fakeSource) Backoff(int) time.Duration { return 0 }
 func (f *fakeSource) HeldBytesMax() int64       { return f.held }
 
+func (f *fakeSource) BucketSlow() bool { return f.Latency(f.HeadTook()) >= 2*time.Second }
+
 func (f *fakeSource) Find(s Span) Span {
 	if last, ok := f.moved[s.After.Index]; ok {
 		s.Last.Index = last
@@ -78,8 +80,8 @@ func TestAnyNumberOfChunksGoAtOnceToABucketThatIsOnlySlow(t *testing.T) {
 		puts = f.round(puts, 2*time.Second)
 		f.Named(named)
 	}
-	if len(puts) != 1000 || f.Latency() != 6*time.Second {
-		t.Errorf("%d chunks are in flight, and each takes %v to name", len(puts), f.Latency())
+	if len(puts) != 1000 || f.Latency(f.HeadTook()) != 6*time.Second {
+		t.Errorf("%d chunks are in flight, and each takes %v to name", len(puts), f.Latency(f.HeadTook()))
 	}
 }
 

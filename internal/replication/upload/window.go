@@ -33,11 +33,11 @@ func (k *link) HeadTook() time.Duration { return k.headTook }
 
 // Latency returns how long it takes to name a chunk: its own put, the put of the head that is then under way, and
 // the next. It returns 0 if uploads take so much longer than the head that the link is what limits them.
-func (k *link) Latency() time.Duration {
-	if k.took-k.headTook >= k.Timeout/2 {
+func (k *link) Latency(headTakes time.Duration) time.Duration {
+	if k.took-headTakes >= k.Timeout/2 {
 		return 0
 	}
-	return k.took + 2*k.headTook
+	return k.took + 2*headTakes
 }
 
 // ChunkSizeMax is the largest chunk of several entries that suits the link now. Two of them fit the window.

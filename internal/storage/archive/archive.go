@@ -112,6 +112,7 @@ type Archive struct {
 	buffered  atomic.Int64     // see NoteBuffer
 	fetching  budget           // for the downloads of history, by all callers together
 	decoding  budget           // for large blocks
+	building  budget           // counts the chunks that are being built for a leader
 	downloads downloads
 	uploads   uploads
 	damage    damageReports
@@ -148,6 +149,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		objects:  make(freeList[[]byte], chunkPackers),
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),
+		building: newBudget(o, orderedBuildsMax),
 	}
 	a.Roster = roster.New(roster.Config{Bucket: b, Logger: o.Logger, Parallelism: o.Parallelism, Sleep: o.Sleep, ReadHead: a.ReadHead, CheckTraced: a.checkTraced})
 	return a

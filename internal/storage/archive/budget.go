@@ -63,6 +63,14 @@ func (b budget) acquire(ctx context.Context, bytes int64) (release func(), err e
 	return func() { b.free.Release(bytes) }, nil
 }
 
+// orderedBuildsMax bounds the memory that a follower gives to its leader's chunks. One that is built takes far less.
+const orderedBuildsMax = 6
+
+// AdmitBuild waits until such a chunk may be built.
+func (a *Archive) AdmitBuild(ctx context.Context) (release func(), err error) {
+	return a.building.acquire(ctx, 1)
+}
+
 // largeBlockBytes is more than a reader of history decodes ahead of itself. A record is never
 // split, so a block is larger if it ends with a long entry, or with a deletion of many keys.
 const largeBlockBytes = 4 * wholeBytesMax

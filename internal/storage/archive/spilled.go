@@ -111,6 +111,14 @@ func (a *Archive) BuildSpilled(ctx context.Context, epoch entry.Epoch, after ent
 	return b, err
 }
 
+// BuildSpilledBetween is a follower's BuildSpilled. It returns nil unless a spilled chunk has just those entries.
+func (a *Archive) BuildSpilledBetween(ctx context.Context, epoch entry.Epoch, after, last entry.Position) (*BuiltChunk, error) {
+	if rest := endingAfter(a.opts.Spill.Chunks(), after.Index); len(rest) > 0 && rest[0].After == after && rest[0].Last == last {
+		return a.repackSpilled(ctx, epoch, after, rest[0])
+	}
+	return nil, nil
+}
+
 func (a *Archive) repackSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (*BuiltChunk, error) {
 	if after != c.After {
 		records, err := a.RecordsBetween(ctx, c, after, c.Last.Index)

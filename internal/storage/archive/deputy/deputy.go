@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// timeout bounds an order at both ends.
-	timeout = 3 * time.Second
+	// An order's put is sent within sendTimeout or never. timeout bounds the whole order at both ends, as a silent call's does.
+	sendTimeout, timeout = 3 * time.Second, 5 * time.Second
 	// A deputy looks for an order's entries after each pollInterval, since the leader cuts a chunk as it sends the last of them.
 	pollInterval, entriesTimeout = 5 * time.Millisecond, 500 * time.Millisecond
 )
@@ -108,7 +108,7 @@ func (o Order) fill(ctx context.Context, f Follower, a *archive.Archive) (head.C
 		if own := a.ChunkRecipe(); own != o.Recipe {
 			return fmt.Errorf("%w: its chunks are made by %q, and the leader's by %q", bucket.ErrAbandoned, own, o.Recipe)
 		}
-		if !f.Follows(o.Cluster, o.Epoch) || time.Since(began) >= timeout {
+		if !f.Follows(o.Cluster, o.Epoch) || time.Since(began) >= sendTimeout {
 			return fmt.Errorf("%w: it is not keeping up with that leader", bucket.ErrAbandoned)
 		}
 		return nil
@@ -117,12 +117,29 @@ func (o Order) fill(ctx context.Context, f Follower, a *archive.Archive) (head.C
 		if err := check(); err != nil {
 			return head.Chunk{}, err
 		}
-		if records := f.Records(o.After, o.Last); records != nil {
-			chunk := f.Build(o.Epoch, o.After, records)
+		if chunk, err := o.build(ctx, f, a); err != nil {
+			return head.Chunk{}, err
+		} else if chunk != nil {
 			return chunk.Put(bucket.WithGuard(ctx, check))
 		}
 		if time.Since(began) >= entriesTimeout || wait.Sleep(ctx, pollInterval) != nil {
 			return head.Chunk{}, errors.New("it lacks the entries")
 		}
 	}
+}
+
+// build returns nil if the follower lacks the entries. A spilled chunk comes first, since it needs no packing.
+func (o Order) build(ctx context.Context, f Follower, a *archive.Archive) (*archive.BuiltChunk, error) {
+	release, err := a.AdmitBuild(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if chunk, err := a.BuildSpilledBetween(ctx, o.Epoch, o.After, o.Last); chunk != nil || err != nil {
+		return chunk, err
+	}
+	if records := f.Records(o.After, o.Last); records != nil {
+		return f.Build(o.Epoch, o.After, records), nil
+	}
+	return nil, nil
 }

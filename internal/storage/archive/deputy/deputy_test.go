@@ -91,7 +91,7 @@ func TestAnOrderFailsUnlessTheLeadersBucketHasItsChunk(t *testing.T) {
 		"behind":             {func(f *follower) { f.behindFor = 1000 }, "lacks the entries", false},
 		"another leader":     {func(f *follower) { f.deposed = true }, "not keeping up", false},
 		"a late takeover":    {func(f *follower) { f.whileBuilt = func() { f.deposed = true } }, "not keeping up", false},
-		"a pause":            {func(f *follower) { f.whileBuilt = func() { time.Sleep(timeout) } }, "", false},
+		"a pause":            {func(f *follower) { f.whileBuilt = func() { time.Sleep(sendTimeout) } }, "", false},
 		"fewer entries":      {func(f *follower) { f.records = f.records[:5] }, "another chunk", true},
 		"no answer":          {func(f *follower) { f.change = func([]byte) []byte { return nil } }, "JSON", true},
 		"a wrong weight": {func(f *follower) {
@@ -112,6 +112,23 @@ func TestAnOrderFailsUnlessTheLeadersBucketHasItsChunk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADeputyUploadsFromItsSpillWhatHasLeftItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := NewSpillingLeader(t)
+		f := &follower{Leader: l, archive: l.Archive, change: bytes.Clone}
+		spilled := l.Archive.Spilled().Chunks
+		order := Order{Cluster: l.Latest.Cluster, Epoch: l.Latest.Epoch, After: spilled[0].After, Last: spilled[0].Last}
+		c := Must(order.Send(t.Context(), l.Reader(), f.call))
+		for _, r := range Must(l.Reader().ChunkRecords(t.Context(), c, 0)) {
+			l.WantRecord(r)
+		}
+		order.Last = spilled[1].Last
+		if _, err := order.Send(t.Context(), l.Reader(), f.call); err == nil || !strings.Contains(err.Error(), "lacks the entries") {
+			t.Errorf("an order for two files ended with %v", err)
+		}
+	})
 }
 
 func TestAFencedLeaderGivesNoOrder(t *testing.T) {
@@ -170,5 +187,22 @@ func TestOnlyABusyLeaderDelegatesAndNeverTwiceOrToOneThatKeepsFailing(t *testing
 	}
 	if given != ordersMax || !c.Done("a", c.now, c.now+slowAfter, false) {
 		t.Errorf("a deputy that hangs got %d orders, or no rest afterwards", given)
+	}
+}
+
+func TestOneDeputyTakesEveryChunkOfHeavyWritesToASlowBucket(t *testing.T) {
+	const interval, took = time.Second / 14, 2500 * time.Millisecond
+	r := Rota{ChunkBytes: 16 << 20, Latency: 2 * time.Second}
+	var given []time.Duration
+	for i := range 1000 {
+		now := time.Duration(i) * interval
+		for ; len(given) > 0 && now >= given[0]+took; given = given[1:] {
+			r.Done("a", given[0], now, false)
+		}
+		if r.Choose(now, entry.Position{Index: entry.Index(i + 1)}, 16<<20, []string{"a"}) != "" {
+			given = append(given, now)
+		} else if i >= busyChunks {
+			t.Fatalf("chunk %d is left to the leader", i)
+		}
 	}
 }

@@ -12,9 +12,9 @@ const (
 	busyChunks, busyWithin = 4, 2 * time.Second
 	// Chunks that are set to be smaller than chunkBytesMin take less work than an order does.
 	chunkBytesMin = 1 << 20
-	// ordersMax bounds the memory that one deputy gives to chunks.
-	ordersMax = 6
-	// A deputy rests once an order has taken slowAfter, or failuresMax in a row have failed. Any store fails a request now and then.
+	// A deputy has up to ordersMax orders, and one more for each orderInterval that the bucket takes to answer.
+	ordersMax, orderInterval = 6, 40 * time.Millisecond
+	// A deputy rests once an order has taken slowAfter longer than the bucket may, or failuresMax in a row have failed. Any store fails a request now and then.
 	slowAfter   = 2 * time.Second
 	failuresMax = 3
 	// Rests double until an order goes well. The first is short, since orders fail in any takeover, and a new leader needs the help most.
@@ -25,6 +25,8 @@ const (
 type Rota struct {
 	// ChunkBytes is the size of a whole chunk.
 	ChunkBytes int64
+	// Latency is how long the bucket now takes to answer the leader's own small puts. A deputy is not to blame for that.
+	Latency time.Duration
 
 	bytes      int64 // of the chunks since meteredAt
 	meteredAt  time.Duration
@@ -52,7 +54,7 @@ func (r *Rota) Choose(now time.Duration, last entry.Position, bytes int64, able 
 	var chosen *standing
 	for _, candidate := range able {
 		s := r.standingOf(candidate)
-		if s.orders < ordersMax && now >= s.restUntil && (chosen == nil || s.lastTurn < chosen.lastTurn) {
+		if s.orders < ordersMax+int(r.Latency/orderInterval) && now >= s.restUntil && (chosen == nil || s.lastTurn < chosen.lastTurn) {
 			name, chosen = candidate, s
 		}
 	}
@@ -91,7 +93,7 @@ func (r *Rota) Done(name string, given, now time.Duration, failed bool) (rests b
 	if s.orders, s.failures = s.orders-1, s.failures+1; !failed {
 		s.failures = 0
 	}
-	switch slow := now-given >= slowAfter; {
+	switch slow := now-given >= slowAfter+2*r.Latency; {
 	case given < s.restUntil: // it has had its rest for that
 	case slow || s.failures >= failuresMax:
 		s.rest = min(max(2*s.rest, restMin), restMax)
