@@ -176,7 +176,7 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 		"a disk that is rolled back or cloned may then lose the last writes")
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
-	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage"+fromMemory)
+	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage; while the bucket is slow to answer, only their memory counts"+fromMemory)
 	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", 0, "size at which a chunk is uploaded without waiting"+fromMemory)
 	sizeFlag(flags, &p.RecentBytes, "recent-bytes", 0, "newest writes, with the values that they replaced, kept in memory for followers and watchers; unless it is given, only 64 MiB outlast two minutes"+fromMemory)
 	sizeFlag(flags, &p.DirectBytes, "direct-bytes", p.DirectBytes, "most that a leader sends its learners in a second; beyond it other nodes relay, as they always do within another --zone")
