@@ -40,8 +40,8 @@ node) # HOST ZONE FLAG...
 		--peer-listen 0.0.0.0:2380 --peer-advertise "$2:2380" --client-listen 0.0.0.0:2379 --client-advertise "http://$2:2379" \
 		--insecure-listen --enable-pprof "${@:4}"
 	;;
-sample) # FLAG...; give --interface if a tunnel carries each byte over several
-	start sample bench sample "$RESULTS/machine-$(date +%s).trace" "${@:2}"
+sample) # FLAG...; give --probe VOTER:2382 for each voter, and --interface if a tunnel carries each byte over several
+	start sample bench sample "$RESULTS/machine-$(date +%s).trace" --listen 0.0.0.0:2382 "${@:2}"
 	;;
 generator) # NUMBER FLAG...
 	load generator "$2" --generators "$GENERATORS" --party "${PARTY:-target}" "${@:3}"

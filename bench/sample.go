@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,28 +19,44 @@ import (
 )
 
 func sampleCommand() *cobra.Command {
-	var metrics, device string
+	var metrics, device, listen string
+	var probed []string
 	cmd := &cobra.Command{
 		Use:   "sample FILE",
 		Short: "Trace this machine's processors, network and disk, and its node's metrics, each second until it is stopped",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			go echo(ctx, listener)
 			w, err := trace.Create(args[0])
 			if err != nil {
 				return err
 			}
-			for ctx := cmd.Context(); ctx.Err() == nil && err == nil; _ = wait.Sleep(ctx, time.Second) {
+			var probes sync.WaitGroup
+			for _, address := range probed {
+				probes.Go(func() { probe(ctx, address, func(s trace.Spell) { w.Write(trace.Line{Spell: &s}) }) })
+			}
+			for ; ctx.Err() == nil && err == nil; _ = wait.Sleep(ctx, time.Second) {
 				s := &trace.Sample{At: time.Now()}
 				if s.Values, err = system.MachineCounters(device); err == nil {
 					addMetrics(ctx, metrics, s.Values)
 					w.Write(trace.Line{Sample: s})
 				}
 			}
+			cancel()
+			probes.Wait()
 			return errors.Join(err, w.Close())
 		},
 	}
 	cmd.Flags().StringVar(&metrics, "metrics", "http://127.0.0.1:2381/metrics", "the node's metrics")
 	cmd.Flags().StringVar(&device, "interface", "", "the network interface to count (default: all but loopback)")
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "address at which to answer other machines' probes")
+	cmd.Flags().StringSliceVar(&probed, "probe", nil, "other machines' --listen, to trace when the network to them stalls")
 	return cmd
 }
 
