@@ -63,10 +63,10 @@ func (p *parcels) addRun(batch *transport.Batch, entries [][]byte) {
 	}
 }
 
-// startingAmong returns the runs that start with one of entries, in order.
+// startingAmong returns the runs that start with one of entries, in order, if a stream needs them packed too.
 func (p *parcels) startingAmong(entries []*entry.Entry) (runs []*parcel.Parcel) {
 	for i := 0; i < len(entries); i++ {
-		if r := p.byFirst[&entries[i].Bytes()[0]]; r != nil {
+		if r := p.byFirst[&entries[i].Bytes()[0]]; r != nil && r.Travels.Load() {
 			runs, i = append(runs, r), i+len(r.Frames)-1
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
 
@@ -37,5 +38,21 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	p.add(&got, [][]byte{make([]byte, p.bytesMax-2*parcelCostBytes)})
 	if len(p.runs) != 1 || len(p.byFirst) != 1 {
 		t.Errorf("%d runs are kept beyond the bound", len(p.byFirst)-1)
+	}
+}
+
+func TestTheLogSharesOnlyTheParcelsThatAStreamPacksToo(t *testing.T) {
+	p := parcels{bytesMax: 1 << 20}
+	var entries []*entry.Entry
+	var last entry.Position
+	for _, lean := range [][]bool{{true, true}, {true, false}} {
+		e := entry.Next(last, 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{{Key: bytes.Repeat([]byte("k"), 4<<10)}}})
+		entries, last = append(entries, e), e.Position
+		for _, lean := range lean {
+			p.add(&transport.Batch{Lean: lean}, [][]byte{e.Bytes()})
+		}
+	}
+	if runs := p.startingAmong(entries); len(runs) != 1 || !runs[0].StartsWith(entries[1].Bytes()) {
+		t.Errorf("the log would keep %d packed copies, want the second's alone", len(runs))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 
@@ -32,6 +33,8 @@ type Parcel struct {
 	Frames [][]byte
 	// Bytes is their length, with FrameCostBytes for each.
 	Bytes int
+	// Travels says that it goes or came over a stream in its packed form. Otherwise a log has no one to share that with.
+	Travels atomic.Bool
 
 	packing sync.Once
 	packed  []byte

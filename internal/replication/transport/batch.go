@@ -35,6 +35,9 @@ func (b *Batch) AddQuotable(frame []byte) {
 func (b *Batch) AddParcel(p *parcel.Parcel) {
 	if p.Shared() {
 		b.Parcels, b.starts = append(b.Parcels, p), append(b.starts, len(b.Frames))
+		if !b.Lean {
+			p.Travels.Store(true)
+		}
 	}
 	b.Add(p.Frames...)
 }
