@@ -472,7 +472,12 @@ Each is true of the commits that it names.
 - [1381](1381-what-the-fixes-to-the-clients-cost.md) 1381. What the fixes to the clients cost
 - [1400](1400-a-mark-names-the-voters.md) A mark names the voters
 - [1410](1410-whatever-pays-a-rate-has-waited.md) Whatever pays a rate has waited for it
+- [1510](1510-the-leader-says-who-is-behind.md) The leader says who is behind
+- [1520](1520-one-turn-for-each-key.md) One turn for each key
+- [1540](1540-a-bucket-that-takes-seconds.md) A bucket that takes seconds for each put
+- [1550](1550-adopting-a-place.md) 1550. Adopting a place calls off its withdrawal
 - [1570](1570-ten-times-through-a-stall.md) Ten times, through a stall
+- [1571](1571-half-as-many-collections.md) Half as many collections
 - [A run](runs/run-2027-01-10-what-the-fixes-since-v0.5.0-cost.md) What the fixes since v0.5.0 cost
 
 ## Bugs

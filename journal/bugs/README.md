@@ -538,6 +538,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 
 ## Since v0.5.0
 
+- [K157](bug-K157-slow-puts-fill-the-backlog.md) Slow puts fill the backlog at ten times the load
 - [a](bug-a-crash-of-all-nodes-was-not-at-once.md) A test's crash of all nodes was not at once
 - [a](bug-a-test-killed-the-new-leader.md) A test killed the leader, and took it for a follower
 - [busy-B1](bug-busy-B1-one-broken-connection-lost-held-leases.md) One broken connection lost leases that were being renewed
@@ -546,6 +547,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [catchup-C2](bug-catchup-C2-a-laggard-leaves-its-link-idle.md) A follower that is behind leaves its link idle
 - [catchup-C3](bug-catchup-C3-a-handover-to-a-laggard.md) A starved leader hands over to a voter that is behind
 - [catchup-C4](bug-catchup-C4-a-laggard-applies-writes-it-cannot-answer.md) A node that is far behind applies its clients' writes, and answers none
+- [ci](bug-ci-a-storm-read-its-history-twice.md) A storm read its history twice
 - [clients-E1](bug-clients-E1-gzip-removed-the-guard-against-etcd.md) With gzip, an etcd behind the balancer confirmed the writes of package `client`
 - [clients-E2](bug-clients-E2-the-package-refused-writes-without-voters.md) Package `client` refused writes that a cluster without voters could take
 - [clients-E3](bug-clients-E3-large-lists-took-a-proxy-past-its-memory.md) Large lists took a proxy past its memory
@@ -572,7 +574,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [drills-8](bug-drills-8-a-recovery-loses-the-switch.md) A recovery that lost a live import's switch left a cluster that refused everything
 - [drills-9](bug-drills-9-recover-believes-stale-records.md) `cairn recover` believed records that had been put back
 - [Two leads from the drills](bug-drills-leads-root-and-a-halted-import.md) Root's objects, and a halted node during an import
-- [five](bug-five-stories-fail-on-other-seeds.md) Five stories fail on seeds that CI does not tell them with (open)
+- [five](bug-five-stories-fail-on-other-seeds.md) Five stories failed on seeds that CI does not tell them with
 - [guards-T1](bug-guards-T1-another-client-uses-up-a-reserved-prefix.md) Another client used up a reserved prefix's room
 - [guards-T2](bug-guards-T2-a-full-store-grows-through-its-reserve.md) A full store grew without bound through its reserve
 - [guards-T3](bug-guards-T3-deep-requests-took-a-proxy-past-its-memory.md) Callers without credentials took a proxy to five times its promised memory
@@ -581,6 +583,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [guards-T6](bug-guards-T6-reads-passed-a-rate-together.md) Reads in transactions all passed a rate together
 - [guards-T7](bug-guards-T7-keys-on-the-http-port.md) The HTTP port showed keys to users whom a Unix socket kept out
 - [guards-T8](bug-guards-T8-small-lists-were-refused.md) Lists were refused for a limit that they hardly used
+- [Issue 84](bug-known-84-waiters-kept-an-unlock-out.md) The waiters for a lock kept its holder's Unlock out
 - [known-K102](bug-known-K102-a-forgotten-chunk-behind-another.md) A leader that was put back misses a forgotten chunk behind one that it remembered
 - [K119](bug-known-K119-a-time-under-a-slightly-wrong-clock.md) `--time` under a clock that is slightly wrong
 - [K120](bug-known-K120-a-copy-without-a-ticket.md) A write of a v0.4.0 client was applied after its compare had failed
@@ -647,6 +650,10 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [storage-S2](bug-storage-S2-a-lost-snapshot-was-not-replaced.md) A quiet cluster did not replace a lost snapshot
 - [storage-S3](bug-storage-S3-old-damage-refused-later-revisions.md) After an early chunk was lost, a restarted node refused every older revision
 - [storage-S4](bug-storage-S4-a-restore-failed-for-a-chunk-it-did-not-need.md) A restore failed for an old chunk that it did not need
+- [stories-1](bug-stories-1-turns-that-were-taken-for-nothing.md) The same writes lost their turns again and again
+- [stories-2](bug-stories-2-a-caretaker-dismissed-at-once.md) A caretaker was dismissed in its first round trip
+- [stories-3](bug-stories-3-a-sample-of-a-handful.md) A light node judged its needs by a handful of entries
+- [stories-4](bug-stories-4-petitions-that-come-and-go.md) A leader neither changed its voters nor gave way, while petitions came and went
 - [stress-X1](bug-stress-X1-one-json-watcher-took-a-node-past-its-memory.md) One JSON watcher took a node past its memory
 - [stress-X2](bug-stress-X2-callers-that-gave-up-kept-a-lock.md) Callers that gave up stayed in the queue, and then held the lock
 - [stress-X3](bug-stress-X3-no-lease-until-a-key-is-written.md) After a million grants and revocations, nobody gets a lease until a key is written
@@ -674,3 +681,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [weakened-D7](bug-weakened-D7-a-kill-during-the-last-check.md) The recipes killed a node during its last check of the bucket
 - [withdrawal-1](bug-withdrawal-1-a-place-outlives-its-node.md) A place stays if its node stops before writes resume
 - [withdrawal-2](bug-withdrawal-2-a-late-withdrawal-frees-a-mutex.md) A late withdrawal frees a Mutex that the same lease has taken since
+- [withdrawal-3](bug-withdrawal-3-a-withdrawal-gave-up-for-want-of-room.md) A withdrawal gave up when the leader had no room for its fence

@@ -122,10 +122,11 @@ func (m *allocationMeter) add(total uint64) {
 	m.total = total
 }
 
-// garbagePercent gives garbage as much room as the live heap, as Go would. A small heap gets more while the node is busy,
-// and is then collected less often. It takes at most a quarter of the memory. See journal/692-memory-follows-the-data.md.
+// garbagePercent gives garbage as much room as the live heap, as Go would. It gets more while the node is busy, since each
+// collection delays the writes that it meets. It takes at most a quarter of the memory.
+// See journal/692-memory-follows-the-data.md and journal/1571-half-as-many-collections.md.
 func garbagePercent(memoryBytes, liveBytes, allocatedBytes int64) int {
-	garbage := min(max(liveBytes, garbageBytesMin, min(3*allocatedBytes, busyGarbageBytes)), memoryBytes/4)
+	garbage := min(max(liveBytes, garbageBytesMin, min(3*allocatedBytes, max(busyGarbageBytes, 2*liveBytes))), memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 

@@ -45,6 +45,15 @@ func TestManyKeysAreNotMarkedMoreOftenThanMemoryRequires(t *testing.T) {
 	}
 }
 
+func TestALargeHeapGetsMoreRoomOnlyWhileItFillsThatSoon(t *testing.T) {
+	const live = 2 << 30
+	for allocated, want := range map[int64]int{live / 4: 100, live / 2: 150, 10 * live: 200} {
+		if got := garbagePercent(20<<30, live, allocated); got < want-1 || got > want {
+			t.Errorf("with %d bytes allocated lately: %d%%, want %d%%", allocated, got, want)
+		}
+	}
+}
+
 func TestRoomForGarbageFollowsTheLoadAndNotTheMachine(t *testing.T) {
 	const live = busyGarbageBytes/3 - 1
 	var meter allocationMeter
