@@ -189,3 +189,22 @@ func TestACopyThatComesTwiceIsNotToldThatItHoldsALockByTheOthersPut(t *testing.T
 		}
 	}
 }
+
+// The key would end with a lease that its holder may no longer renew.
+func TestALateCampaignDoesNotMoveAKeyBackFromTheLeaseThatWasProclaimed(t *testing.T) {
+	for _, overHTTP1 := range []bool{false, true} {
+		f, ctx := serve(t), t.Context()
+		r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID), Value: []byte("same")}
+		won := must(f.elections().Campaign(ctx, r)).Leader
+		won.Lease = int64(must(f.Grant(ctx, 60)).ID)
+		must(f.elections().Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won, Value: r.Value}))
+		if overHTTP1 {
+			post(http.DefaultClient, "http://"+f.address+"/v3/election/campaign", string(must(protojson.Marshal(r))))
+		} else {
+			_, _ = f.elections().Campaign(repeatOf(ctx, 1), r)
+		}
+		if f.node.History.Current().Get(won.Key).Lease != won.Lease {
+			t.Errorf("over HTTP/1: %v, and the key has its old lease again", overHTTP1)
+		}
+	}
+}

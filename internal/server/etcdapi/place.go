@@ -45,10 +45,10 @@ const (
 var errPlaceContested = requestid.Refused(codes.Unavailable, store.Overtaken)
 
 var errProclaimed = requestid.Refused(codes.FailedPrecondition,
-	errors.New("this lease's key has another value, and over HTTP/1 this call may be an old one: use Proclaim, resign first, or use HTTP/2"))
+	errors.New("this lease's key has another value or lease, and over HTTP/1 this call may be an old one: use Proclaim, resign first, or use HTTP/2"))
 
 var errProclaimedSince = requestid.Refused(codes.FailedPrecondition,
-	errors.New("this lease's key was given another value after the request's id was made: use Proclaim, resign first, or use an id with a newer revision"))
+	errors.New("this lease's key was given another value or lease after the request's id was made: use Proclaim, resign first, or use an id with a newer revision"))
 
 var errLeftSince = requestid.Refused(codes.FailedPrecondition,
 	errors.New("this lease may have left the queue after the request's id was made: use an id with a newer revision"))
@@ -83,9 +83,9 @@ func (q lockQueue) join(ctx context.Context, p *waiter, value []byte, stays bool
 			case own == nil: // the leader may not remember as far back as the index does
 				since = min(q.history.NextChange(entry.RangeOf(p.key, nil), since+1, 1)-1, state.Revision())
 			case stays && own.ModRevision > since: // perhaps by an earlier call whose answer was lost, so the same value may be put
-				err, since = q.spareValue(ctx, own, value, errProclaimedSince), state.Revision()
+				err, since = q.spareValue(ctx, p, value, errProclaimedSince), state.Revision()
 			case !stays && len(incoming.Values(ctx, extension.UnpingedKey)) > 0:
-				err = q.spareValue(ctx, own, value, errProclaimed)
+				err = q.spareValue(ctx, p, value, errProclaimed)
 			}
 			if err != nil {
 				return err
@@ -158,10 +158,10 @@ func withPlaceID(ctx context.Context, given []string, revision int64) context.Co
 }
 
 // spareValue refuses a Campaign that the network may have held up, if it would undo a proclamation or a later call.
-// It must follow a linearizable read of own. If the key changes after that, the put fails, and it is asked again.
-func (q lockQueue) spareValue(ctx context.Context, own *entry.KeyValue, value []byte, refusal error) error {
-	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true}, false, q.history.Load)
-	if err == nil && len(present.Kvs) > 0 && !bytes.Equal(present.Kvs[0].Value, value) {
+// It must follow a linearizable read of p's key. If the key changes after that, the put fails, and it is asked again.
+func (q lockQueue) spareValue(ctx context.Context, p *waiter, value []byte, refusal error) error {
+	present, err := q.readRange(ctx, &pb.RangeRequest{Key: p.key, Serializable: true}, false, q.history.Load)
+	if err == nil && len(present.Kvs) > 0 && (!bytes.Equal(present.Kvs[0].Value, value) || present.Kvs[0].Lease != p.lease) {
 		return refusal
 	}
 	return err
