@@ -23,7 +23,8 @@ type Ahead struct {
 
 	began   time.Time
 	attempt attempt
-	id      string // of a write
+	id      string        // of a write
+	timeout time.Duration // the same
 	call    grpcclient.Call
 	done    func(balancer.DoneInfo) // is nil unless it is under way
 }
@@ -39,7 +40,7 @@ func (c *Channel) SendAhead(ctx context.Context, a *Ahead, method string, reques
 		if w.adoptID(ctx) != nil || !w.given && !w.tryNewID(ctx) {
 			return false
 		}
-		a.id, ctx = w.id, endingBy(w.labeled(ctx, &a.attempt), a.began.Add(w.timeout))
+		a.id, a.timeout, ctx = w.id, w.timeout, endingBy(w.labeled(ctx, &a.attempt), a.began.Add(w.timeout))
 	}
 	ctx = context.WithValue(ctx, attemptKey{}, &a.attempt)
 	conn, done, _, _ := c.tryPick(ctx)
@@ -87,7 +88,8 @@ func (a *Ahead) Response(bytesMax int) (encoded []byte, ok bool) {
 		return nil, false
 	}
 	if a.id != "" {
-		a.retrier.lastWriteTook.Store(int64(time.Since(a.began)))
+		const succeededField = 2 // of a TxnResponse
+		a.retrier.noteWrite(a.request, findField(encoded, succeededField).integer == 0, time.Since(a.began))
 	}
 	a.retrier.noteRevision(a.ctx, a.method, revision, a.began, hasID(a.ctx))
 	encoded = bytes.Clone(encoded)

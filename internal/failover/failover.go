@@ -56,8 +56,9 @@ type Retrier struct {
 	// then be in doubt after their first copy, when it is too late to tell a caller to sign in again.
 	strays atomic.Bool
 
-	gate    clientGate
-	refused refusedWrites
+	contests contests
+	gate     clientGate
+	refused  refusedWrites
 }
 
 // DialOptions give a connection the pool, and r's interceptors. Among the caller's

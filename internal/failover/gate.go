@@ -31,13 +31,17 @@ type clientGate struct {
 }
 
 // enter returns what to call when the write is over, or nil if it is refused.
-func (c *clientGate) enter(ctx context.Context, requestBytes int, voterless *atomic.Bool) (leave func(answered bool)) {
+func (c *clientGate) enter(ctx context.Context, requestBytes int, voterless *atomic.Bool, isContested func() bool) (leave func(answered bool)) {
+	contested := isContested()
 	if c.underWay.Add(1) <= ungatedMax || voterless.Load() {
-		return c.leaveUngated
+		return leavingIf(contested, c.leaveUngated)
 	}
 	c.underWay.Add(-1)
 	gate, cost := c.use(voterless), 1+int64(requestBytes/fair.BytesPerCost)
 	ticket := &quota.Ticket{Claim: fair.Claim{Caller: quota.CallerFor("", "", cost), Cost: cost}}
+	if contested {
+		ticket.Caller = quota.Express(ticket.Caller)
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		ticket.Left = quota.Useful(time.Until(deadline))
 	}
@@ -47,13 +51,22 @@ func (c *clientGate) enter(ctx context.Context, requestBytes int, voterless *ato
 		}
 		return nil
 	}
-	return func(answered bool) {
+	return leavingIf(isContested(), func(answered bool) {
 		if answered {
 			c.answeredAt.Store(time.Now().UnixNano())
 		}
 		gate.Leave(answered, ticket)
 		c.endUse()
+	})
+}
+
+// leavingIf has a write that may wait as a loser leave at once.
+func leavingIf(contested bool, leave func(answered bool)) func(bool) {
+	if !contested {
+		return leave
 	}
+	leave(false)
+	return func(bool) {}
 }
 
 func (c *clientGate) leaveUngated(bool) { c.underWay.Add(-1) }

@@ -192,8 +192,8 @@ func TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers(t *testin
 func TestAWritesFirstCopyGetsMoreTimeWhileWritesAreSlow(t *testing.T) {
 	for took, want := range map[time.Duration]time.Duration{0: copyTimeoutMin, 3 * time.Second: 6 * time.Second, time.Hour: firstCopyTimeoutMax} {
 		var r Retrier
-		if r.lastWriteTook.Store(int64(took)); r.copyTimeout() != want {
-			t.Errorf("after a write that took %v, it gets %v", took, r.copyTimeout())
+		if r.lastWriteTook.Store(int64(took)); r.copyTimeout(nil) != want {
+			t.Errorf("after a write that took %v, it gets %v", took, r.copyTimeout(nil))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
@@ -121,10 +123,11 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		w.ask = r.repeating(once)
 		began := time.Now()
 		if a := aheadOf(ctx); a != nil {
-			began = a.began
+			began, w.timeout = a.began, cmp.Or(a.timeout, w.timeout)
 		}
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
-		r.lastWriteTook.Store(int64(time.Since(began)))
+		txn, _ := reply.(*pb.TxnResponse)
+		r.noteWrite(request, err == nil && !txn.GetSucceeded(), time.Since(began))
 		if answered, ok := ctx.Value(answeredKey{}).(*string); ok && err == nil {
 			*answered = w.id
 		}
@@ -152,10 +155,11 @@ func hasID(ctx context.Context) bool {
 
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
 // that began each write with the least would send it more copies than writes.
-func (r *Retrier) copyTimeout() time.Duration {
+func (r *Retrier) copyTimeout(request any) time.Duration {
 	least := copyTimeoutMin
 	if r.findings.oneNode.Load() { // if that stops, it finishes the first copy and takes no other
 		least = finishTimeout
 	}
-	return min(max(2*time.Duration(r.lastWriteTook.Load()), least), firstCopyTimeoutMax)
+	asLoser := min(lossFactor*r.contests.lossTook(request), 2*extension.LoserWaitMax)
+	return min(max(2*time.Duration(r.lastWriteTook.Load()), least, asLoser), firstCopyTimeoutMax)
 }

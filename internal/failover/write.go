@@ -30,6 +30,7 @@ var unappliableID = requestid.FormatID(requestid.ID{Since: math.MaxInt64})
 type write struct {
 	loop    retryLoop
 	ask     Invoker
+	request any
 	timeout time.Duration // for the next copy
 	bytes   int           // of its request
 
@@ -44,13 +45,15 @@ type write struct {
 }
 
 func (r *Retrier) newWrite(method string, request any) write {
-	w := write{loop: retryLoop{retrier: r, method: method}, timeout: r.copyTimeout()}
+	w := write{loop: retryLoop{retrier: r, method: method}, request: request, timeout: r.copyTimeout(request)}
 	if message, ok := request.(proto.Message); ok {
 		w.bytes = proto.Size(message)
 		w.timeout += time.Duration(w.bytes) * time.Second / slowLinkBytesPerSecond
 	}
 	return w
 }
+
+func (w *write) isContested() bool { return w.loop.retrier.contests.lossTook(w.request) > 0 }
 
 // adoptID takes the id that the call comes with, if any.
 func (w *write) adoptID(ctx context.Context) error {
@@ -106,7 +109,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	}
 	var leaveGate func(answered bool)  // after the first copy
 	if r.RetryOverload && !w.inDoubt { // a proxy has a gate of its own
-		if leaveGate = r.gate.enter(ctx, w.bytes, &r.findings.voterless); leaveGate == nil {
+		if leaveGate = r.gate.enter(ctx, w.bytes, &r.findings.voterless, w.isContested); leaveGate == nil {
 			return cmp.Or(status.FromContextError(ctx.Err()).Err(), rpctypes.ErrGRPCRequestTooManyRequests)
 		}
 		defer func() {

@@ -682,3 +682,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [withdrawal-1](bug-withdrawal-1-a-place-outlives-its-node.md) A place stays if its node stops before writes resume
 - [withdrawal-2](bug-withdrawal-2-a-late-withdrawal-frees-a-mutex.md) A late withdrawal frees a Mutex that the same lease has taken since
 - [withdrawal-3](bug-withdrawal-3-a-withdrawal-gave-up-for-want-of-room.md) A withdrawal gave up when the leader had no room for its fence
+- [withdrawal-4](bug-withdrawal-4-a-late-campaign-moved-a-key-back.md) withdrawal-4: a late Campaign moved a key back from the lease that was proclaimed

@@ -20,6 +20,3 @@ func (s *Server) SeemBusy() {
 	s.packer.rate.mu.Lock() // for good, so that the rate is never measured
 	s.packer.rate.busy.Store(true)
 }
-
-// IsSwap reports whether r takes part in the lines of rivals.
-func IsSwap(r *pb.TxnRequest) bool { return swapOf(r) != nil }

@@ -1,44 +1,16 @@
 package etcdapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/rivals"
 )
-
-// swapOf returns r's compare if it is a plain compare-and-set: it changes one key that is at one revision, and otherwise at most reads that key.
-func swapOf(r *pb.TxnRequest) *pb.Compare {
-	if len(r.Compare) != 1 || len(r.Failure) > 1 {
-		return nil
-	}
-	c := r.Compare[0]
-	if c.Result != pb.Compare_EQUAL || c.Target != pb.Compare_MOD || c.GetModRevision() <= 0 || len(c.RangeEnd) > 0 {
-		return nil
-	}
-	changesIt := func(op *pb.RequestOp) bool {
-		deletion := op.GetRequestDeleteRange()
-		return bytes.Equal(op.GetRequestPut().GetKey(), c.Key) || deletion != nil && entry.RangeOf(deletion.Key, deletion.RangeEnd).Contains(c.Key)
-	}
-	if !slices.ContainsFunc(r.Success, changesIt) { // any number can win under a key that only guards them
-		return nil
-	}
-	for _, op := range r.Failure {
-		if read := op.GetRequestRange(); read == nil || !bytes.Equal(read.Key, c.Key) || len(read.RangeEnd) > 0 || read.Revision > 0 {
-			return nil
-		}
-	}
-	return c
-}
 
 func (s *Server) modRevision(key []byte) int64 {
 	if kv := s.history.Current().Get(key); kv != nil {
@@ -60,9 +32,17 @@ func (s *Server) place(w *write) {
 	if w.rivalry.key != nil || w.Command.Kind != store.KindTxn || w.Repeat || w.began.IsZero() {
 		return
 	}
-	if swap := swapOf(w.Command.Transaction()); swap != nil {
-		w.rivalry = rivalry{swap.Key, swap.GetModRevision(), int64(w.Command.TxnBytes()), s.losers.PlaceOf(swap.Key, swap.GetModRevision())}
+	if w.rivalry = rivalryOf(&w.Command); w.rivalry.key != nil {
+		w.rivalry.place = s.losers.PlaceOf(w.rivalry.key, w.rivalry.base)
 	}
+}
+
+func rivalryOf(c *store.Command) rivalry {
+	swap := extension.SwapOf(c.Transaction())
+	if swap == nil {
+		return rivalry{}
+	}
+	return rivalry{key: swap.Key, base: swap.GetModRevision(), bytes: int64(c.TxnBytes())}
 }
 
 // hasLost reports whether v says that w has lost to another write.
@@ -119,8 +99,13 @@ func (s *Server) submitAmongRivals(ctx context.Context, w *write) (store.Result,
 
 // The rest is the same for a write that has none.
 
-// standAside makes w's trip a Sync.
+// standAside makes w's trip a Sync. If it is sure to lose it lets go of its value, so that more can wait.
 func (w *promptWrite) standAside() {
+	if c := &w.write.Command; c.Txn != nil { // or it is folded, and small
+		*c = c.WithoutStaleValues(w.server.history.Current())
+		w.request, w.rpc.Subject, w.write.rivalry = c.Txn, c.Txn, rivalryOf(c)
+		w.write.rivalry.place = rivals.Aside
+	}
 	w.call.InitRead(&w.trip)
 	w.rpc.Suspend(w, w.until)
 }

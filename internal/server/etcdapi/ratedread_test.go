@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 
 	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/limit"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -218,7 +219,7 @@ func TestWritesThatOneKeyGuardsDoNotStandAsideForItsLosers(t *testing.T) {
 		{clientv3.OpPut("k", ""), true}, {clientv3.OpDelete("k"), true}, {clientv3.OpDelete("a", clientv3.WithFromKey()), true},
 		{clientv3.OpPut("job", ""), false}, {clientv3.OpDelete("job", clientv3.WithPrefix()), false},
 	} {
-		if r := guarded(c.then); etcdapi.IsSwap(r) != c.isRival {
+		if r := guarded(c.then); (extension.SwapOf(r) != nil) != c.isRival {
 			t.Error(r, "is a rival:", !c.isRival)
 		}
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"net"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 )
@@ -11,3 +12,6 @@ func (p *Proxy) Refusals() int64 { return p.frontend.Usage()[quota.Bytes].Refusa
 
 // WrapListener must precede Serve.
 func (p *Proxy) WrapListener(wrap func(net.Listener) net.Listener) { p.clients = wrap(p.clients) }
+
+// WritesWaited returns how long all have for their turns.
+func (p *Proxy) WritesWaited() time.Duration { return p.gate.Stats().Waited }

@@ -49,8 +49,11 @@ func (p *Proxy) begin(calls []*grpcserver.Call) {
 			continue
 		}
 		if call.IsWrite {
-			if c.ticket.Claim = p.claimOf(call, len(call.Request())); !p.gate.TryEnter(&c.ticket, now) {
+			contested := p.cluster.IsContested(c.request)
+			if c.ticket.Claim = p.claimOf(call, len(call.Request()), contested); !p.gate.TryEnter(&c.ticket, now) {
 				continue
+			} else if contested {
+				c.leave(false)
 			}
 		}
 		call.Suspend(c, failover.OverdueAt(now))

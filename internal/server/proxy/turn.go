@@ -24,6 +24,8 @@ import (
 
 // Puts wait their turn at a proxy as they do at a node. So a flood fills neither the proxy's own
 // processors nor its connections to the nodes, which the other callers' calls and all events share.
+//
+// A compare-and-set of a contested key may then wait at its node, as a loser. It has a lane of its own, and leaves the gate as soon as it has passed.
 
 // gateSlack is more than a node's, so that the writes which wait for a node that has died leave room for the rest.
 const gateSlack = 30 * time.Millisecond
@@ -45,12 +47,16 @@ func (p *Proxy) lineOf(call *grpcserver.Call, cost int64) fair.Caller {
 	return quota.CallerFor(p.frontend.Client(ctx).Address, token, cost)
 }
 
-func (p *Proxy) claimOf(call *grpcserver.Call, size int) fair.Claim {
+func (p *Proxy) claimOf(call *grpcserver.Call, size int, contested bool) fair.Claim {
 	cost, left := etcdapi.CostOfPut(size), patience
 	if deadline, ok := call.Hurried().Deadline(); ok {
 		left = min(left, time.Until(deadline))
 	}
-	return fair.Claim{Caller: p.lineOf(call, cost), Cost: cost, Left: quota.Useful(left)}
+	line := p.lineOf(call, cost)
+	if contested {
+		line = quota.Express(line)
+	}
+	return fair.Claim{Caller: line, Cost: cost, Left: quota.Useful(left)}
 }
 
 // screen is a grpcserver.Screen.
@@ -96,7 +102,7 @@ func (m method) outwaitRate(ctx context.Context, request proto.Message, response
 
 func (m method) takeTurn(ctx context.Context, request proto.Message, intercept grpc.UnaryServerInterceptor) (any, error) {
 	call, began := grpcserver.CallOf(ctx), time.Now()
-	ticket := &quota.Ticket{Claim: m.claimOf(call, proto.Size(request)), Insists: !etcdapi.IsNew(call)}
+	ticket := &quota.Ticket{Claim: m.claimOf(call, proto.Size(request), m.cluster.IsContested(request)), Insists: !etcdapi.IsNew(call)}
 	if !m.gate.Await(ctx, ticket) {
 		err := rpctypes.ErrGRPCRequestTooManyRequests
 		if ticket.Insists || ctx.Err() != nil || m.gate.WasHeldUp(ticket) { // of a repeat's earlier copies nothing is known
@@ -104,6 +110,9 @@ func (m method) takeTurn(ctx context.Context, request proto.Message, intercept g
 		}
 		m.monitor.observeCall(m.path, began, err)
 		return nil, workarounds.ForWholeCall(ctx, nil, err)
+	}
+	if m.cluster.IsContested(request) {
+		m.gate.Leave(false, ticket)
 	}
 	response, err := m.respond(ctx, request, intercept)
 	m.gate.Leave(wasDecided(ctx, err), ticket)

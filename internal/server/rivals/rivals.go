@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/deque"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 const (
@@ -31,8 +32,7 @@ const (
 	passesMax = 16
 	// A line is kept for lingering after its last loser.
 	lingering = time.Second
-	// WaitMax bounds a loser's wait. Each holds waiterBytes beside its request.
-	WaitMax     = 3 * time.Second
+	// A loser holds waiterBytes beside its request.
 	waiterBytes = 2 << 10
 )
 
@@ -96,7 +96,7 @@ type Loss struct {
 func (l *Lines) Hold(loss Loss, owner any) bool {
 	l.mu.Lock()
 	defer l.unlock()
-	now, limit := time.Now(), WaitMax
+	now, limit := time.Now(), extension.LoserWaitMax
 	if !loss.Deadline.IsZero() {
 		limit = min(limit, (loss.Deadline.Sub(now)-loss.Took)/2)
 	}

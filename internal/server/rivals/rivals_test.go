@@ -8,9 +8,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
-const bytesMax = 128 << 20
+const bytesMax, waitMax = 128 << 20, extension.LoserWaitMax
 
 // A contest has the rivals of each of some keys begin at once. Each loses once, or tries until it wins.
 type contest struct {
@@ -52,7 +54,7 @@ func (c contest) run(ctx context.Context) (float64, time.Duration) {
 	}
 	all.Wait()
 	took := time.Since(began)
-	time.Sleep(4 * WaitMax) // for the lines to go
+	time.Sleep(4 * waitMax) // for the lines to go
 	return float64(attempts.Load()) / float64(c.keys*c.rivals), took
 }
 
@@ -123,7 +125,7 @@ func TestThoseWhoWaitHoldBoundedMemory(t *testing.T) {
 		if synctest.Wait(); told.Load() != 7 {
 			t.Errorf("%d of 10 wait", 10-told.Load())
 		}
-		time.Sleep(2 * WaitMax)
+		time.Sleep(2 * waitMax)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.bytes != 0 || l.lines != nil {
@@ -156,7 +158,7 @@ func TestOneSlowRetryStartsNoStampede(t *testing.T) {
 		if time.Sleep(3 * roundTrip); losersFree+h.told.Load() != impatience*losersFree {
 			t.Errorf("%d were told", h.told.Load())
 		}
-		if time.Sleep(3 * WaitMax); h.told.Load() != losers {
+		if time.Sleep(3 * waitMax); h.told.Load() != losers {
 			t.Errorf("%d were told in the end", h.told.Load())
 		}
 	})
@@ -172,7 +174,7 @@ func TestATurnIsNotSpentOnALoserThatHasGone(t *testing.T) {
 		if h.Ended([]byte("k"), 2, time.Now().Add(-time.Second), true); h.told.Load() != 11 {
 			t.Errorf("%d of 11 were told", h.told.Load())
 		}
-		time.Sleep(3 * WaitMax)
+		time.Sleep(3 * waitMax)
 	})
 }
 
@@ -191,7 +193,7 @@ func TestOneAttemptThatCanWinGoesAheadAndTheRestAside(t *testing.T) {
 		if places[Ahead] != 1 || places[Aside] != 9 {
 			t.Error(places)
 		}
-		if time.Sleep(3 * WaitMax); h.PlaceOf(key, 4) != Usual {
+		if time.Sleep(3 * waitMax); h.PlaceOf(key, 4) != Usual {
 			t.Error("the line has not ended")
 		}
 	})
@@ -217,7 +219,7 @@ func TestAnAttemptWhoseCompareHoldsWaitsOnlyForTheOneAhead(t *testing.T) {
 			if !isTold.Load() || h.PlaceOf(key, 2) != Ahead {
 				t.Error("it waits behind the losers")
 			}
-			time.Sleep(3 * WaitMax)
+			time.Sleep(3 * waitMax)
 		})
 	}
 }
@@ -235,6 +237,6 @@ func TestTheNextLoserHearsAtOnceOfAWinHereAndNowAndThenOfOnesElsewhere(t *testin
 		if h.told.Load() != 3 {
 			t.Errorf("%d were told", h.told.Load())
 		}
-		time.Sleep(3 * WaitMax)
+		time.Sleep(3 * waitMax)
 	})
 }
