@@ -17,7 +17,7 @@ Three voters make fifteen. Each of ten generators plays one fleet through a prox
 It was a ramp with all the watchers and 480,000 keys, and the machines were given back after four minutes. The leader sent each of the fourteen others 1.7 to 2.6 GB, so inlets were hardly used.
 A stall of 100 ms bypasses one. The leader's link then fills, at 409 MB/s, everyone lags, and nobody is fit to be an inlet again. The leader also had its share of the watchers.
 
-So a [crowded leader](../internal/replication/protocol/crowd.go) now keeps an inlet in each zone, and clients use only the learners where there are six or more.
+So a crowded leader now keeps an inlet in each zone, and clients use only the learners where there are six or more.
 The first changes only routes, so it has stories and planted mistakes but no model. The second sitting had both, on other machines, with proxies that preferred no zone and memory that had been touched. We did not time them apart.
 
 | offered a second | before: median; p99, ms | after |
