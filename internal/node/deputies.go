@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/archive/deputy"
 )
@@ -49,9 +50,12 @@ func (e *env) delegate(epoch entry.Epoch, after, last entry.Position, workBytes,
 }
 
 // ableDeputies returns the full followers that were only a few chunks behind when the view was made.
+// One that feeds a node which is catching up needs its link for that, and the leader's has that node's share to spare.
 func (e *env) ableDeputies(o deputy.Order) (names []string) {
-	for _, f := range e.view.Load().status.Followers {
-		if f.Live && !f.Light && f.Synced+4*(o.Last.Index-o.After.Index) >= o.After.Index {
+	followers := e.view.Load().status.Followers
+	for _, f := range followers {
+		feeds := slices.ContainsFunc(followers, func(g protocol.FollowerStatus) bool { return g.Via == f.Name && g.CatchingUp })
+		if f.Live && !f.Light && !feeds && f.Synced+4*(o.Last.Index-o.After.Index) >= o.After.Index {
 			names = append(names, f.Name)
 		}
 	}

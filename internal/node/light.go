@@ -28,6 +28,7 @@ func (m *member) tendRole(s *protocol.Status) {
 	if i := slices.Index(s.Head.Voters, m.Protocol.Self); i >= 0 && len(s.Head.Voters) == s.Head.Replicas {
 		m.history.SetSeat(history.Seat{Index: i, Of: s.Head.Replicas})
 	}
+	m.history.YieldToStream(m.replica.CatchingUp())
 	if s.Light {
 		m.replica.HasRoom = hasRoomToVote(m.capacity(), m.roster.votersCapacities(&s.Head), m.replica.Quota.Bytes)
 	} else if old := m.view.Load(); m.Protocol.Light && (old == nil || old.status.Light) {

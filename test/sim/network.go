@@ -23,6 +23,8 @@ const (
 // A network is the paths between nodes, by sender and receiver.
 type network struct {
 	paths    [nodesMax][nodesMax]route
+	machines [nodesMax]machineLink
+	catchUps int  // messages that only a node that is catching up is relayed
 	messages bool // are traced
 }
 
@@ -51,7 +53,8 @@ type link struct {
 	trusted *process // whose key it has read from the bucket, or let in by its pass
 	pass    pass
 
-	entriesSent int // as a leader, directly
+	entriesSent int           // as a leader, directly
+	relayedAt   time.Duration // when it last passed entries on
 }
 
 type stream struct {
@@ -107,6 +110,12 @@ func (p *process) Send(to string, m protocol.Message) {
 	i := p.w.node(to).index
 	if a, ok := m.(*protocol.Append); ok {
 		p.links[i].entriesSent += len(a.Entries)
+	}
+	if r, ok := m.(*protocol.Relayed); ok && len(r.Entries) > 0 {
+		p.links[i].relayedAt = p.w.now
+		if zone := p.node.zone(); zone != p.w.nodes[i].zone() || zone == "" && r.Standing == protocol.Voting {
+			p.w.catchUps++
+		}
 	}
 	p.outboxes[i] = append(p.outboxes[i], m)
 }
@@ -205,13 +214,13 @@ func (w *world) send(s *stream, batch []protocol.Message) {
 		return
 	}
 	idle := len(s.queue) == 0
-	if idle && s.path().bytesPerSecond == 0 {
+	if idle && s.path().bytesPerSecond == 0 && !s.sharesLinks() {
 		w.transmit(s, batch)
 		return
 	}
 	for _, m := range batch {
 		queued := queuedMessage{message: m}
-		for _, frame := range wire.Encode(m) {
+		for _, frame := range wire.Encode(s.weighed(m)) {
 			queued.left += int64(len(frame))
 		}
 		s.queue = append(s.queue, queued)
@@ -224,19 +233,24 @@ func (w *world) send(s *stream, batch []protocol.Message) {
 // drain passes the queue through a path of limited bandwidth, in order.
 func (s *stream) drain() {
 	w := s.from.w
-	part, wait := s.path().takeTurn(w.now, s.queue[0].left, 1)
+	part, wait := s.takeTurn()
 	s.from.after(wait, func() {
 		if s.broken {
 			return
 		}
-		s.queue[0].left -= part
-		if to := s.to; s.queue[0].left > 0 && w.now >= s.busyAt && !to.dead && s.path().cuts == 0 {
+		var batch []protocol.Message
+		for len(s.queue) > 0 && part >= s.queue[0].left {
+			part, batch, s.queue = part-s.queue[0].left, append(batch, s.queue[0].message), s.queue[1:]
+		}
+		if part > 0 {
+			s.queue[0].left -= part
+		}
+		if to := s.to; part > 0 && w.now >= s.busyAt && !to.dead && s.path().cuts == 0 {
 			s.busyAt = w.now + sendingInterval
 			to.do(s.from.node.index, func() { to.replica.PeerSending(s.from.node.name) })
 		}
-		if s.queue[0].left == 0 {
-			w.transmit(s, []protocol.Message{s.queue[0].message})
-			s.queue = s.queue[1:]
+		if len(batch) > 0 {
+			w.transmit(s, batch)
 		}
 		if len(s.queue) > 0 {
 			s.drain()

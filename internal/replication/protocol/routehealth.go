@@ -82,6 +82,11 @@ func (l *leader) trails(p *peer) time.Duration {
 	return l.waited(p.received) - l.leastLag(l.peers, func(q *peer) bool { return q != p && q.via == nil })
 }
 
+// isNotBehind reports whether p is further than q, or nearly as far.
+func (l *leader) isNotBehind(p, q *peer) bool {
+	return l.waited(p.received)-l.waited(q.received) < l.inletLag()
+}
+
 // leastLag returns the lag of the best node that is on the stream and counts, or 0 if there is none.
 func (l *leader) leastLag(nodes []*peer, counts func(*peer) bool) time.Duration {
 	least, found := time.Duration(math.MaxInt64), false
@@ -96,7 +101,7 @@ func (l *leader) leastLag(nodes []*peer, counts func(*peer) bool) time.Duration 
 	return least
 }
 
-// noteWhoIsBehind marks those that trail a busy leader's best voter by far. They stay so until they are nearly level.
+// noteWhoIsBehind marks those that trail a busy leader's best full follower by far. They stay so until they are nearly level.
 func (l *leader) noteWhoIsBehind() {
 	fed, best := slices.ContainsFunc(l.peers, l.mayFeed), l.leastLag(l.peers, l.mayFeed)
 	for _, p := range l.peers {
@@ -105,10 +110,24 @@ func (l *leader) noteWhoIsBehind() {
 	}
 }
 
+// noteFullLink takes the link for full from when several nodes that get every value directly all lag, until one is prompt.
+func (l *leader) noteFullLink() {
+	whole := l.peersThat(func(p *peer) bool { return l.onStream(p) && p.via == nil && (!p.thin || p.ack.SparePercent < 50) })
+	full := (len(whole) > 1 || l.furthest != nil) && !slices.ContainsFunc(whole, l.prompt)
+	if l.furthest = nil; full {
+		l.furthest = l.furthestFeeder()
+	}
+}
+
 // judgeRelays marks those that are stuck behind the others, and those behind which every node is.
 func (l *leader) judgeRelays() {
 	for _, p := range l.peers {
-		if lag := l.trails(p); p.via != nil && l.now >= p.heardAt+l.crowdStall() { // a node that is silent is slow itself
+		// On a link that is full, a node that has once fallen behind the others stays so.
+		excused := l.furthest != nil && l.now < p.movedAt+l.crowdStall()
+		if p.via != nil { // a node that is silent is slow itself, and a relay that lags gets the leader's orders late
+			excused = l.now >= p.heardAt+l.crowdStall() || l.trails(p.via) >= l.inletLag()
+		}
+		if lag := l.trails(p); excused {
 			p.trend = lagTrend{lag: lag, at: l.now}
 		} else {
 			p.trend.note(l.now, lag, l.crowdStall(), p.via == nil || p.heardAt > p.trend.at)
@@ -132,6 +151,9 @@ func (l *leader) hasFailedAsRelay(p *peer) bool { return l.holds(p.noFeeding) }
 
 // judgeRoute reports whether p's relay has failed it. It then goes on to the next, or to the leader once two have.
 func (l *leader) judgeRoute(p *peer) (failed bool) {
+	if p.via != nil && p.behind && p.purpose == toCatchUp && p.choices > 1 && l.now >= p.routedAt+l.crowdLag() && l.trails(p) >= p.routedLag {
+		p.feederOffset, p.routedAt = p.feederOffset+1, l.now // the next may have more room on its link
+	}
 	if p.via == nil || !l.starved(p) && p.gaps < 3 {
 		return false
 	}
@@ -158,7 +180,8 @@ func (l *leader) starved(p *peer) bool {
 	case toSpareTheLeader:
 		return waited >= 5*l.Heartbeat/2
 	}
-	return waited >= l.ProgressTimeout && p.received < p.via.received
+	heldUp := p.via.trend.stuck && l.trails(p) < l.inletLag() && l.now >= p.routedAt+l.ProgressTimeout
+	return heldUp || waited >= l.ProgressTimeout && p.received < p.via.received
 }
 
 // worthDraining reports whether what is on its way to p will soon have come, before p moves to the next route.
@@ -173,7 +196,7 @@ func (l *leader) worthDraining(p, next *peer, feeders []*peer) bool {
 	case p.purpose == toSpareTheLeader:
 		return slices.Contains(feeders, p.via) || len(feeders) == 0 && l.prompt(p.via)
 	}
-	return l.mayFeed(p.via) && l.waited(p.via.received) < l.waited(p.received)+l.inletLag() && (p.behind || l.prompt(p.via))
+	return l.onStream(p.via) && !l.silent(p.via) && (p.behind || l.prompt(p.via))
 }
 
 // quorumOutside reports whether entries are being committed promptly without a zone's voters.

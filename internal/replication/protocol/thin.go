@@ -78,7 +78,7 @@ func (l *leader) chooseThin() {
 
 // relays reports whether p passes entries on, or is about to.
 func (l *leader) relays(p *peer) bool {
-	return slices.ContainsFunc(l.peers, func(q *peer) bool {
+	return p.needed || slices.ContainsFunc(l.peers, func(q *peer) bool {
 		return q.via == p || p.inlet && q.changing && l.live(q) && q.ack.Zone == p.ack.Zone
 	})
 }
@@ -141,18 +141,4 @@ func (own *ownInterest) weigh(e *entry.Entry) {
 // sparePercent returns how much of the entries' bytes this process can do without.
 func (own *ownInterest) sparePercent() uint64 {
 	return uint64(min(100*own.spareBytes/max(own.bytes, 1), 100))
-}
-
-// worthAnInlet reports whether one whole copy is less than what a zone's learners would be sent between them.
-func (l *leader) worthAnInlet(nodes []*peer) bool {
-	var percent uint64
-	for _, p := range nodes {
-		if !l.inForce(p.member) {
-			percent += 100 - min(p.ack.SparePercent, 100)
-		}
-	}
-	if len(l.spill.chunks) > 0 || percent > 100 || slices.ContainsFunc(nodes, func(p *peer) bool { return l.inForce(p.member) }) {
-		l.ownInletUntil = l.now + l.loadMemory()
-	}
-	return l.now < l.ownInletUntil
 }
