@@ -156,6 +156,31 @@ func TestAKeyLeaseThatIsRenewedAsALongCutEndsGainsNoneOfIt(t *testing.T) {
 	}
 }
 
+// In about one telling in a hundred the leader steps down seconds later, for a follower that has sealed in vain.
+// The next leader then starts the key lease's time again.
+func TestAKeyLeaseThatIsRenewedAsACutAndAnOutageEndTogetherGainsNoneOfThem(t *testing.T) {
+	for name, outage := range map[string]fault{"an outage": bucketOutage, "refused puts": refusedPuts} {
+		t.Run(name, func(t *testing.T) {
+			var late uint64
+			tell(t, usualPlan(3, 3), func(w *world) {
+				l, follower := w.quietKeyLease(2*second), w.follower()
+				epoch, heal := w.head.Epoch, both(outage(w, nil), w.isolate(w.holder()))
+				w.runFor(8 * second)
+				heal()
+				w.renewFor(follower, l, second)
+				w.runFor(l.ttl + 3*second)
+				if l.alive && w.head.Epoch != epoch {
+					late++
+					w.expect(late <= *tellings/30, "a late takeover seldom lengthens the key lease")
+					w.runFor(l.ttl + 3*second)
+				}
+				w.expect(!l.alive, "the key lease has expired")
+				w.idle = false
+			})
+		})
+	}
+}
+
 // The simulation checks each expiry against all that was promised.
 func TestARenewalDuringAStallOfTheFollowersKeepsItsWholeTTL(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {

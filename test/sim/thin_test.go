@@ -88,8 +88,8 @@ func TestALightNodeGetsOnlyTheValuesThatItWants(t *testing.T) {
 		w.expectValuesOf(lights[0], 0)
 		w.expectValuesOf(inlet, 0, 1, 2, 3, 4, 5)
 		behind.process.want(2, 3)
-		last := behind.process.replica.Status().Last
-		w.finely("an entry has come, which it answers with its wishes", func() bool { return behind.process.replica.Status().Last != last })
+		last := w.holder().process.replica.Status().Last.Index
+		w.finely("an entry is committed, which it answers with its wishes", func() bool { return w.shown > last })
 		w.runFor(10 * ms)
 		w.expectValuesOf(behind, 2, 3)
 
