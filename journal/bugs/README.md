@@ -683,3 +683,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [withdrawal-2](bug-withdrawal-2-a-late-withdrawal-frees-a-mutex.md) A late withdrawal frees a Mutex that the same lease has taken since
 - [withdrawal-3](bug-withdrawal-3-a-withdrawal-gave-up-for-want-of-room.md) A withdrawal gave up when the leader had no room for its fence
 - [withdrawal-4](bug-withdrawal-4-a-late-campaign-moved-a-key-back.md) withdrawal-4: a late Campaign moved a key back from the lease that was proclaimed
+- [seeds-8](bug-seeds-8-a-copy-that-did-not-gain.md) seeds-8: a node copied the backlog no faster than it was written
+- [seeds-9](bug-seeds-9-a-gap-as-an-outage-begins.md) seeds-9: a learner lacks an entry that only the bucket has, as an outage begins (open)

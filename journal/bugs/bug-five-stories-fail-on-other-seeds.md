@@ -24,3 +24,13 @@ It now ends the outage after its second of renewals, and also requires that the 
 In seed 254 that fell in the 19 ms between the later head and the kill, so the second winner rightly halted. The story now loses those puts too. No check has changed, and its planted mistake is still caught.
 
 **The light node,** in seeds 192 and 211. A node tells its wishes in answer to entries, and the story gave it 100 ms, in which now and then none came. It now waits for one entry, and then 10 ms.
+
+## The second reading
+
+A reader who wrote none of these changes compared each story with what it replaced.
+
+- **The key lease** had lost a case: a cut and an outage that end together, often with a takeover. `TestAKeyLeaseThatIsRenewedAsACutAndAnOutageEndTogetherGainsNoneOfThem` has the old timing again.
+  In its usual ten tellings it is the old story exactly. With more, one in thirty may have a late takeover, after which the lease must still expire. It passes 150 tellings.
+  A first version counted every takeover, and failed at the 38th: they are common, and only late ones lengthen the lease.
+- **The late bidder** is as strict. The change hides one more trace, which leaves the bidder less help, and no check has moved.
+- **The light node** was given up to a whole `Lease` for an entry to reach it, so a stream that stalled would have passed. It now has 10 ms from the next commit.

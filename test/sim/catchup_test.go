@@ -34,6 +34,21 @@ func TestAFollowerCatchesUpInAnOutageThoughTheWindowIsSmallerThanAFile(t *testin
 	tellOfCatchingUpFromTheSpill(t, p, 0)
 }
 
+// A seed of TestGuestSeeds found this. One write is larger than a window, and than half of the backlog.
+func TestAFollowerCatchesUpInAnOutageThoughTheBacklogIsSmallerThanTwoWrites(t *testing.T) {
+	p := spillPlan(3)
+	p.config.WindowBytes, p.config.BacklogBytes, p.linkLatency, p.diskLatency = 2<<10, 4<<10, 10*ms, 30*ms
+	p.valueBytes, p.memoryBytes = 3<<10, 0
+	tellOfCatchingUpFromTheSpill(t, p, 0)
+}
+
+func TestAFollowerCatchesUpInAnOutageThoughEachWriteIsSeveralWindowsLong(t *testing.T) {
+	p := spillPlan(3)
+	p.config.WindowBytes, p.linkLatency, p.diskLatency = 2<<10, 10*ms, 30*ms
+	p.valueBytes, p.memoryBytes = 12<<10, 0
+	tellOfCatchingUpFromTheSpill(t, p, 0)
+}
+
 func catchUpPlan(chunkBytes int64) plan {
 	p := spillPlan(3)
 	p.config.ChunkBytes, p.linkLatency, p.memoryBytes = chunkBytes, 40*ms, 0
@@ -63,7 +78,11 @@ func init() {
 		mistake{name: "a question is answered with one spilled chunk", story: "TestAFollowerCatchesUpInAnOutageThoughEach", edits: []edit{
 			{"storage/archive/spillcopy.go", "n < len(rest) && ", "false && "}}},
 		mistake{name: "an answer has only a window of the spill", story: "TestAFollowerCatchesUpInAnOutageThoughTheWindowIsSmaller", edits: []edit{
-			{"replication/protocol/config.go", "max(c.WindowBytes, c.BacklogBytes/2)", "c.WindowBytes"}}},
+			{"replication/protocol/config.go", "max(c.WindowBytes, c.BacklogBytes/2, 16<<10)", "c.WindowBytes"}}},
+		mistake{name: "an answer does not grow with the backlog", story: "TestAFollowerCatchesUpInAnOutageThoughEachWriteIsSeveral", edits: []edit{
+			{"replication/protocol/config.go", "c.BacklogBytes/2, 16<<10)", "16<<10)"}}},
+		mistake{name: "an answer has only half of a tiny backlog", story: "TestAFollowerCatchesUpInAnOutageThoughTheBacklogIsSmaller", edits: []edit{
+			{"replication/protocol/config.go", "c.BacklogBytes/2, 16<<10)", "c.BacklogBytes/2)"}}},
 		mistake{name: "a leader keeps no entries for a follower that copies its spill", story: "TestAFollowerCatchesUpInAnOutageThoughARound", edits: []edit{
 			{"replication/protocol/catchup.go", "return max(m.RecentBytes, m.BacklogBytes)", "return m.RecentBytes"}}},
 		mistake{name: "a node that has copied a spill restores from the bucket", story: "TestAFollowerThatWasAwayCatchesUpFromTheLeadersSpill", edits: []edit{

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"testing"
 	"time"
 )
@@ -65,5 +66,26 @@ func TestALaggardTakesOnlySoMuchMemory(t *testing.T) {
 		w.runFor(4 * second)
 		resume()
 		w.expect(w.restoresWithin(second, crowd[0]), "it has left the log")
+	})
+}
+
+// withLaggards is the bit of a seed that has logs kept for slow followers, and trimmed by age, as a real node's are.
+const withLaggards = 1 << 41
+
+func (p *plan) keepLaggards(seed uint64) {
+	if seed&withLaggards == 0 {
+		return
+	}
+	c, d := &p.config, newDice(seed).fork("laggards")
+	c.LaggardBytes, c.OldBytes, c.RecentTime = pick[int64](d, 32<<10, 1<<20), pick[int64](d, 0, 1<<10), pick(d, second, 5*second, c.RecentTime)
+	if p.memoryBytes > 0 {
+		p.memoryBytes += c.LaggardBytes
+	}
+}
+
+func TestLaggardSeeds(t *testing.T) {
+	searches := []func(uint64, io.Writer) (*world, error){runSeed, runZonedSeed, runOutageSeed, runTrustedDiskSeed}
+	runSeeds(t, (seedsToRun()+39)/40, func(seed uint64, trace io.Writer) (*world, error) {
+		return searches[seed%uint64(len(searches))](seed|withLaggards, trace)
 	})
 }

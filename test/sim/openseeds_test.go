@@ -23,8 +23,8 @@ func TestWritesGoOnThoughTheSmallerSideOfACutTakesOverFirst(t *testing.T) {
 }
 
 func TestANodeThatReadsTwoChunksAtATimeIsBackWithinHalfAMinute(t *testing.T) {
-	known.SlowBug(t, "seeds-5", "waiting until d is back")
-	if _, err := runOutageSeed(990000941, nil); err != nil {
+	known.SlowBug(t, "seeds-5", "is not ready")
+	if _, err := runOutageSeed(3100000928, nil); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -46,6 +46,13 @@ func TestWritesGoOnSoonThoughACutLeavesFourSidesAndTheBucketIsSlow(t *testing.T)
 func TestTheLeadSettlesThoughMostLinksAreCutOneWay(t *testing.T) {
 	known.SlowBug(t, "seeds-7", "the lead keeps moving")
 	if _, err := runZonedSeed(1509000556, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALearnerServesInAnOutageThoughItHadJustMissedAnEntry(t *testing.T) {
+	known.SlowBug(t, "seeds-9", "d does not serve")
+	if _, err := runOutageSeed(3100001257, nil); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -31,6 +31,7 @@ func runOutageSeed(seed uint64, trace io.Writer) (*world, error) {
 		}
 		p.leaderTimeouts = nil // an heir that waits for longer than a lease may not serve
 		p.operandShare = 0     // such a write may need a value that only the bucket has
+		p.keepLaggards(seed)
 	})
 	return w, w.play(outlastOutage)
 }

@@ -49,7 +49,10 @@ func TestMain(m *testing.M) {
 
 func runSeed(seed uint64, trace io.Writer) (*world, error) {
 	outages := newDice(seed ^ 1<<61)
-	w := drawWorld(seed, trace, func(p *plan) { p.drawOutages(outages) })
+	w := drawWorld(seed, trace, func(p *plan) {
+		p.drawOutages(outages)
+		p.keepLaggards(seed)
+	})
 	w.drawRollout(newDice(seed + 1<<62))
 	w.rollout.OutageLease = pick(outages, 0, 2*w.config.Lease, w.outageLease)
 	return w, w.play(swarm)

@@ -21,6 +21,7 @@ func runTrustedDiskSeed(seed uint64, trace io.Writer) (*world, error) {
 		for i := range p.trusted {
 			p.trusted[i] = d.chance(0.75)
 		}
+		p.keepLaggards(seed)
 	})
 	return w, w.play(swarm)
 }

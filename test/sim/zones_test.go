@@ -17,6 +17,7 @@ func runZonedSeed(seed uint64, trace io.Writer) (*world, error) {
 	p.drawOutages(d)
 	p.drawZones(d)
 	p.drawRollout(d)
+	p.keepLaggards(seed)
 	w := newWorld(p, d, trace)
 	w.messages = *messages
 	w.say("", "ZONES %q", p.zones[:p.nodeCount])

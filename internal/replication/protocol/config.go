@@ -121,9 +121,11 @@ func (c *Config) spillAfterBytes() int64 { return c.BacklogBytes / 4 }
 // default sizes it is no less than that of any other chunk. A small backlog must be able to move out before it is full.
 func (c *Config) spillChunkBytes() int64 { return max(c.spillAfterBytes()/2, 1) }
 
-// CopyBytes is how much of the spill goes to another node in one answer. It holds several chunks
-// however small the window is, or a node that copies them would not gain on the writes. It must fit a frame.
-func (c *Config) CopyBytes() int { return int(min(max(c.WindowBytes, c.BacklogBytes/2), 16<<20)) }
+// CopyBytes is how much of the spill goes to another node in one answer. It holds several chunks however
+// small the window and the backlog are, or a node that copies them would not gain on the writes. It must fit a frame.
+func (c *Config) CopyBytes() int {
+	return int(min(max(c.WindowBytes, c.BacklogBytes/2, 16<<10), 16<<20))
+}
 
 // lateAfter returns when a put is far slower than the last one, which took so long.
 func (c *Config) lateAfter(took time.Duration) time.Duration { return c.BucketTimeout/3 + 2*took }
