@@ -13,4 +13,4 @@ The first attempt counted the stream as it was accepted. The finder's script the
 
 **Cost.** A follower sends its waiting requests once more whenever the leader connects.
 
-**Still open** is the lasting form, replication-R1: if that stream stays down, the learner hangs its reads and says that it serves. `TestARelayedLearnerThatGetsNoRepliesSaysThatItDoesNotServe` is marked. No fix has been tried; it belongs with the planning of routes.
+The lasting form, in which that stream stays down, is [replication-R1](bug-replication-R1-reads-hang-behind-a-relay.md).

@@ -109,7 +109,7 @@ var mistakes = []mistake{
 		{"kv/store/lease.go", "size); moves {", "size); moves && (kv != old || current == nil) {"}}},
 	{name: "a key is attached to a lease that is gone", seed: 31, edits: []edit{
 		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 3308, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 3747, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2651, edits: []edit{
 		{"replication/protocol/light.go", "min(s.matched, m.disk.synced)", "s.matched"},
@@ -353,7 +353,7 @@ var mistakes = []mistake{
 		{"kv/store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
 	{name: "values of one length are taken to be equal", seed: 12, edits: []edit{
 		{"kv/store/txn.go", "return c.Result == pb.Compare_NOT_EQUAL, equality && kv.Value.Len() != len(c.GetValue())", "return (c.Result == pb.Compare_EQUAL) == (kv.Value.Len() == len(c.GetValue())), equality"}}},
-	{name: "a loaded value is taken for its successor", seed: 1834, edits: []edit{
+	{name: "a loaded value is taken for its successor", seed: 1908, edits: []edit{
 		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 33, edits: []edit{
 		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},

@@ -13,6 +13,8 @@ func init() {
 			{"replication/protocol/petition.go", " || l.holdsMostFullNodes()", ""}}},
 		mistake{name: "a new stream from the leader is no new link", story: "TestARelayedLearnersReadOutlastsABreakInTheLeadersStream", edits: []edit{
 			{"replication/protocol/directory.go", "p.dialled = true", "p.dialled = false"}}},
+		mistake{name: "a node that the leader cannot reach is relayed to", story: "TestARelayedLearnerThatGetsNoReplies", edits: []edit{
+			{"replication/protocol/routes.go", " || p.ack.Round < p.directRound", ""}}},
 		mistake{name: "a setting that cannot be put shuts the line", story: "TestAnHeirServesThoughTheOutageLeaseWasUnsetInTheOutage", edits: []edit{
 			{"replication/protocol/succession.go", "h.Keep.OutageLease && !l.putsFail()", "h.Keep.OutageLease"}}},
 	)
@@ -55,7 +57,6 @@ func TestARelayedLearnersReadOutlastsABreakInTheLeadersStream(t *testing.T) {
 }
 
 func TestARelayedLearnerThatGetsNoRepliesSaysThatItDoesNotServe(t *testing.T) {
-	known.Bug(t, "replication-R1", "answers a read, or says")
 	tell(t, relayingPlan(), func(w *world) {
 		for range 5 { // it takes an entry that is relayed at the right moment
 			for _, learner := range w.learners() {

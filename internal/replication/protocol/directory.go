@@ -128,6 +128,9 @@ func (m *Machine) PeerDown(name string, refused bool) {
 	}
 	p.refused = p.refused || refused
 	p.liveUntil, p.stanceUntil = 0, 0
+	if m.leader != nil {
+		p.doubtStream()
+	}
 	if m.ward.caretaker == name {
 		m.ward.until = 0
 	}

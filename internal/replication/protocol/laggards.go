@@ -46,7 +46,7 @@ func (l *leader) leavesToRestore(p *peer) bool {
 	case g.began == 0:
 		g.began, g.firstLag = l.now, lag
 	case spent >= l.pursuitMax()/6 && l.now >= g.noRestore && (g.firstLag-lag).Seconds()/spent.Seconds() < g.firstLag.Seconds()/l.pursuitMax().Seconds():
-		l.logger.Info("a follower gains too slowly, so its entries are no longer kept for it", "node", p.name, "behind", lag)
+		l.logger.Info("a follower gains too slowly, so its entries are no longer kept for it", "follower", p.name, "behind", lag)
 		g.began, g.noRestore, g.restores = 0, l.now+20*l.BucketTimeout<<min(g.restores, 6), g.restores+1
 		return true
 	}

@@ -52,7 +52,9 @@ type route struct {
 	inlet     bool          // it serves the rest of its zone
 	needed    bool          // by a node of its zone that is catching up, so it must have every value
 	behind    bool
-	thin      bool // it may be sent thin entries
+	// directRound must be acknowledged before it is relayed to: see doubtStream.
+	directRound uint64
+	thin        bool // it may be sent thin entries
 
 	restoredTo      entry.Index // it may have no entries through this one
 	thinThrough     entry.Index // the last that may have been
@@ -299,10 +301,17 @@ func preferring(all []*peer, better func(*peer) bool) []*peer {
 	return only(all, better)
 }
 
+// doubtStream has p relayed to no more until it answers a round that only the leader's own stream has carried.
+// Replies to its requests go by that stream alone, so with a relay it would seem to serve, and hang its clients.
+func (p *peer) doubtStream() {
+	p.round++
+	p.via, p.directRound = nil, p.round
+}
+
 // reroute moves p to a relay, or to none. What is on its way arrives first if that is worth the wait, and is otherwise sent again.
 func (l *leader) reroute(p, via *peer, why purpose, drain bool) {
 	switch {
-	case !l.live(p):
+	case !l.live(p) || p.ack.Round < p.directRound:
 		p.via, p.changing = nil, via != nil
 	case via == p.via:
 		p.purpose, p.changing = why, false
