@@ -5,8 +5,8 @@
 // the busiest keys, and their attempts then keep it slow for good. Told in turn, they make two attempts each, and the
 // key is written as often as before.
 //
-// The turn is with the node whose attempt has won: it tells one loser, who wins next. The other nodes tell theirs
-// only once the key is quiet. See journal/1520-one-turn-for-each-key.md.
+// The turn is with the node whose attempt has won: it tells one loser, who wins next. The other nodes tell one too
+// while they can spare the attempts, and otherwise only once the key is quiet. See journal/1520-one-turn-for-each-key.md.
 //
 // It decides only when an answer is given, and never what it says.
 package rivals
@@ -22,14 +22,12 @@ import (
 )
 
 const (
-	// Losers wait once more than losersFree have lost to one version. While attempts take under slowAttempt, that needs a crowd.
+	// Losers wait once more than losersFree have lost to one version. While attempts take under slowAttempt, and no crowd waits, that needs a crowd.
 	slowAttempt       = 10 * time.Millisecond
 	losersFree, crowd = 2, 64
 	// If the key is quiet for too long, those who were told may not be trying again. Then more are told, so that
 	// they are impatience times as many. To tell all would start a stampede whenever one retry is slow.
 	impatience = 4
-	// A line tells one loser after passesMax changes that were made elsewhere.
-	passesMax = 16
 	// A line is kept for lingering after its last loser.
 	lingering = time.Second
 	// A loser holds waiterBytes beside its request.
@@ -60,9 +58,10 @@ type line struct {
 	key     []byte
 	waiters deque.Deque[*waiter] // with some that have been told
 	waiting int
-	passes  int       // changes of the key since a loser was told
 	lostAt  time.Time // when it last had a loser
 	lookAt  time.Time
+	// keepsTurn is set from when the key was quiet until an attempt comes here, since its losers may be winning at nodes that have none to tell.
+	keepsTurn bool
 
 	version int64
 	told    int       // losers, since the key has had that version
@@ -154,6 +153,7 @@ func (l *Lines) PlaceOf(key []byte, base int64) Place {
 		return Usual
 	}
 	now := time.Now()
+	n.keepsTurn = false
 	if l.follow(n, now); base < n.version || base == n.ahead {
 		return Aside
 	}
@@ -174,6 +174,7 @@ func (l *Lines) Ended(key []byte, base int64, began time.Time, won bool) {
 	if l.pace.attempt = now.Sub(began); n == nil {
 		return
 	}
+	n.keepsTurn = false
 	if l.follow(n, now); won && n.told == 0 {
 		l.tellNext(n, 1, now)
 	}
@@ -199,7 +200,7 @@ func (l *Lines) lineFor(loss Loss, now time.Time) *line {
 	}
 	n.lostAt = now
 	free := losersFree
-	if loss.Took < slowAttempt && l.waiting.Load() == 0 {
+	if loss.Took < slowAttempt && l.waiting.Load() < crowd {
 		free = crowd
 	}
 	switch l.follow(n, now); {
@@ -238,7 +239,7 @@ func (l *Lines) follow(n *line, now time.Time) {
 	if n.ahead < version || version == 0 {
 		n.ahead = 0
 	}
-	if n.passes++; n.passes > passesMax {
+	if n.waiting > 0 && (n.keepsTurn || l.pace.spares(now)) {
 		l.tellNext(n, 1, now)
 	}
 }
@@ -272,7 +273,7 @@ func (n *line) noteTold(told int, now time.Time) {
 	if n.told == 0 {
 		n.toldAt = now
 	}
-	n.told, n.passes, n.movedAt = n.told+told, 0, now
+	n.told, n.movedAt = n.told+told, now
 }
 
 // tell ends a wait, and reports whether that is news to a client.

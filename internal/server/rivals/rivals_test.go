@@ -58,11 +58,11 @@ func (c contest) run(ctx context.Context) (float64, time.Duration) {
 	return float64(attempts.Load()) / float64(c.keys*c.rivals), took
 }
 
-func TestRivalsMakeAboutTwoAttemptsEachAndTheKeyIsWrittenEachRoundTrip(t *testing.T) {
+func TestRivalsOfManyKeysMakeAboutTwoAttemptsEachAndEachKeyIsWrittenEachRoundTrip(t *testing.T) {
 	for _, nodes := range []int{1, 3, 9} {
 		for _, stay := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
-				c := contest{nodes: nodes, keys: 1, rivals: 200, atNode: slowAttempt, retry: true, stay: stay}
+				c := contest{nodes: nodes, keys: 20, rivals: 200, atNode: slowAttempt, retry: true, stay: stay}
 				attempts, took := c.run(t.Context())
 				if t.Log(nodes, stay, attempts, took); attempts > 2+float64(nodes)/4 || took > time.Duration(c.rivals)*c.atNode*5/4 {
 					t.Errorf("%+v: %.1f attempts each in %v", c, attempts, took)
@@ -70,6 +70,15 @@ func TestRivalsMakeAboutTwoAttemptsEachAndTheKeyIsWrittenEachRoundTrip(t *testin
 			})
 		}
 	}
+}
+
+func TestTurnsCostAKeyAtThreeNodesUnderATenthOfItsWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := contest{nodes: 3, keys: 1, rivals: 100, atNode: 20 * time.Millisecond, retry: true}
+		if attempts, took := c.run(t.Context()); attempts > 8 || took > time.Duration(c.rivals)*c.atNode*11/10 {
+			t.Errorf("%.1f attempts each in %v", attempts, took)
+		}
+	})
 }
 
 func TestClientsThatAreSlowerThanTheNodeAreNotAllToldAtOnce(t *testing.T) {
@@ -158,6 +167,9 @@ func TestOneSlowRetryStartsNoStampede(t *testing.T) {
 		if time.Sleep(3 * roundTrip); losersFree+h.told.Load() != impatience*losersFree {
 			t.Errorf("%d were told", h.told.Load())
 		}
+		if time.Sleep(2 * roundTrip); losersFree+h.told.Load() != impatience*impatience*losersFree {
+			t.Errorf("%d were told after twice the patience", h.told.Load())
+		}
 		if time.Sleep(3 * waitMax); h.told.Load() != losers {
 			t.Errorf("%d were told in the end", h.told.Load())
 		}
@@ -224,18 +236,62 @@ func TestAnAttemptWhoseCompareHoldsWaitsOnlyForTheOneAhead(t *testing.T) {
 	}
 }
 
-func TestTheNextLoserHearsAtOnceOfAWinHereAndNowAndThenOfOnesElsewhere(t *testing.T) {
+func TestTheNextLoserHearsAtOnceOfAWinHereThoughNothingCanBeSpared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := hold(10, slowAttempt, nil)
-		if h.Ended([]byte("k"), h.version.Add(1)-1, time.Now().Add(-slowAttempt), true); h.told.Load() != 1 {
+		const wins = 100
+		h := hold(2*wins, slowAttempt, nil)
+		for range wins {
+			h.Ended([]byte("k"), h.version.Add(1)-1, time.Now().Add(-slowAttempt), true)
+		}
+		if h.told.Load() != wins {
 			t.Errorf("%d were told", h.told.Load())
 		}
-		for range passesMax * 5 / 2 {
-			h.version.Add(1)
-			time.Sleep(slowAttempt)
+		time.Sleep(3 * waitMax)
+	})
+}
+
+// Otherwise a node's callers would starve while another's keep winning, and those who never try again would pile up.
+func TestALoserHearsOfEachWinElsewhereUnlessThoseAreManyAndWritesSlow(t *testing.T) {
+	const changes, spared = 400, int64((spareSaved + 400*time.Millisecond) / spareEvery)
+	for _, c := range []struct {
+		attempt, between time.Duration
+		want             int64
+	}{{slowAttempt, slowAttempt / 2, changes}, {time.Millisecond, time.Millisecond, changes}, {slowAttempt, time.Millisecond, spared}} {
+		synctest.Test(t, func(t *testing.T) {
+			h := hold(2*changes, slowAttempt, nil)
+			h.Ended([]byte("other"), 1, time.Now().Add(-c.attempt), false)
+			for range changes {
+				h.version.Add(1)
+				h.PlaceOf([]byte("k"), 1)
+				time.Sleep(c.between)
+			}
+			if h.told.Load() != c.want {
+				t.Errorf("%+v: %d were told", c, h.told.Load())
+			}
+			time.Sleep(3 * waitMax)
+		})
+	}
+}
+
+func TestALineWhoseLosersWinElsewhereKeepsTheTurnUntilAnAttemptComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := hold(100, slowAttempt, nil)
+		h.mu.Lock()
+		h.pace.spentUntil = time.Now().Add(time.Hour) // as if by other keys
+		h.mu.Unlock()
+		toldFor := func(changes int) int64 {
+			before := h.told.Load()
+			for range changes {
+				h.version.Add(1)
+				time.Sleep(slowAttempt)
+			}
+			return h.told.Load() - before
 		}
-		if h.told.Load() != 3 {
-			t.Errorf("%d were told", h.told.Load())
+		if time.Sleep(3*slowAttempt + tick); toldFor(5) != 5 {
+			t.Error("it waits for the key to be quiet again")
+		}
+		if h.PlaceOf([]byte("k"), 1); toldFor(5) != 0 {
+			t.Error("it takes the turn from the node that wins")
 		}
 		time.Sleep(3 * waitMax)
 	})

@@ -58,6 +58,7 @@ func (l *Lines) look(n *line, now time.Time) {
 	if n.lookAt = (time.Time{}); n.waiting > 0 {
 		n.lostAt = now
 		if l.follow(n, now); now.Sub(n.movedAt) >= l.patience() {
+			n.keepsTurn = true
 			l.giveUpAhead(n)
 			l.tellNext(n, max((impatience-1)*n.told, 1), now)
 		}
