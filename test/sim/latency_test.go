@@ -81,7 +81,18 @@ func (w *world) slowPuts(d time.Duration) {
 }
 
 func TestHeavyWritesOutlastSlowPutsAndAKilledLeader(t *testing.T) {
-	tellTimes(t, 1, tenFleetsPlan(), func(w *world) {
+	outlastSlowPuts(t, tenFleetsPlan())
+}
+
+// The cache of values takes whatever room a small disk has.
+func TestHeavyWritesOutlastSlowPutsWithNoRoomToSpill(t *testing.T) {
+	p := tenFleetsPlan()
+	p.diskBytes, p.diskReserveBytes = 1<<30, 2<<30
+	outlastSlowPuts(t, p)
+}
+
+func outlastSlowPuts(t *testing.T, p plan) {
+	tellTimes(t, 1, p, func(w *world) {
 		w.awaitOutageLease()
 		w.writeTenFleets(2 * second)
 		w.slowPuts(2 * second)
@@ -149,6 +160,8 @@ func init() {
 			{"replication/protocol/backlog.go", "l.spill.sizeThrough(l.cut().Index)", "0"}}},
 		mistake{name: "a slow bucket's backlog counts by its size", story: "TestHeavyWritesOutlastSlowPuts", edits: []edit{
 			{"replication/protocol/backlog.go", "b.slowThrough = l.log.lastIndex()", ""}}},
+		mistake{name: "a slow bucket's backlog counts by its size if the disks are full", story: "TestHeavyWritesOutlastSlowPutsWithNoRoom", edits: []edit{
+			{"replication/protocol/backlog.go", "l.head.Tip.Index < l.backlog.slowThrough", "l.head.Tip.Index < l.backlog.slowThrough && !l.backlog.disksFull"}}},
 		mistake{name: "the window opens slowly to a slow bucket", story: "TestHeavyWritesOutlastSlowPuts", edits: []edit{
 			{"replication/upload/queue.go", "took <= q.Timeout && q.source.BucketSlow()", "false"}}},
 		mistake{name: "a drain of heavy writes goes at full speed", story: "TestADrainOfHeavyWrites", edits: []edit{

@@ -42,9 +42,10 @@ func (l *leader) backlogBytes() int64 {
 }
 
 // unspilledBytes returns what the entries through index that only the log holds count for. They count by their memory
-// until the bucket has all that was written while it was slow, so that writes do not stop as it recovers.
+// until the bucket has all that was written while it was slow, so that writes do not stop as it recovers. That needs no room
+// for a spill: an entry takes no more of the local log than of memory, and the log's room is kept apart.
 func (l *leader) unspilledBytes(through entry.Index) int64 {
-	if l.head.Tip.Index < l.backlog.slowThrough && !l.backlog.disksFull {
+	if l.head.Tip.Index < l.backlog.slowThrough {
 		return l.unspilledMemory(through)
 	}
 	return l.unspilledSize(through)
