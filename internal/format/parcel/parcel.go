@@ -6,6 +6,7 @@ package parcel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	// sharedBytesMin is the least parcel that is packed alone. A smaller one is
 	// quickly done again, and shrinks more beside its neighbours.
 	sharedBytesMin = 2 << 10
+	// pieceBytes of a long run are compressed at a time, while they are in the processor's cache.
+	pieceBytes = 256 << 10
 	// scratchBytesMax is the largest buffer that is kept for the next parcel.
 	scratchBytesMax = 4 << 20
 )
@@ -82,11 +85,30 @@ func (p *Parcel) Packed() []byte {
 func Pack(b []byte, frames [][]byte) []byte {
 	plain := borrow()
 	defer plain.giveBack()
+	var word [binary.MaxVarintLen64]byte
+	total := 0
 	for _, frame := range frames {
-		plain.bytes = codec.AppendBytes(plain.bytes, frame)
+		total += binary.PutUvarint(word[:], uint64(len(frame))) + len(frame)
 	}
-	b = slices.Grow(b, s2.MaxEncodedLen(len(plain.bytes)))
-	return b[:len(b)+len(s2.Encode(b[len(b):cap(b)], plain.bytes))]
+	b = binary.AppendUvarint(b, uint64(total))
+	for i, frame := range frames {
+		if plain.bytes = codec.AppendBytes(plain.bytes, frame); len(plain.bytes) >= pieceBytes || i == len(frames)-1 {
+			b, plain.bytes = appendPiece(b, plain.bytes), plain.bytes[:0]
+		}
+	}
+	return b
+}
+
+// appendPiece adds plain to the block that b ends with, whose length counts it already. The encoder begins with
+// the piece's own length, which is no longer than that. So it is lent the end of b for it, which saves a copy.
+func appendPiece(b, plain []byte) []byte {
+	var lent [binary.MaxVarintLen64]byte
+	at := len(b) - binary.PutUvarint(lent[:], uint64(len(plain)))
+	n := copy(lent[:], b[at:])
+	b = slices.Grow(b, s2.MaxEncodedLen(len(plain)))
+	b = b[:at+len(s2.Encode(b[at:cap(b)], plain))]
+	copy(b[at:], lent[:n])
+	return b
 }
 
 // Unpack returns the parcel that block is, which keeps block. A frame shares

@@ -136,6 +136,9 @@ func (c *encoder) encode(entries []*entry.Entry, parcels []*parcel.Parcel) (b ba
 
 // appendPacked appends the frames as one s2 block.
 func (c *encoder) appendPacked(b []byte, parcels []*parcel.Parcel) []byte {
+	if len(parcels) == 0 { // which saves joining them
+		return parcel.Pack(b, c.frames)
+	}
 	rest := c.frames
 	packThrough := func(n int) {
 		if at := len(c.packed); n > 0 {
