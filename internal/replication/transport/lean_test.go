@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -251,4 +252,23 @@ func FuzzLeanBatch(f *testing.F) {
 			t.Fatalf("read %d bytes, then %v", b.cost, err)
 		}
 	})
+}
+
+func TestFramesOutlastTheLongScratchThatTheyWereReadInto(t *testing.T) {
+	var stream bytes.Buffer
+	var sent, got [][]byte
+	random, w := rand.New(rand.NewPCG(1, 2)), newFrameWriter(&stream, true)
+	w.lean = newLeanEnd(0).writer
+	for i, n := range []int{packedBytesMax, packedBytesMax, fullBytes + 1, fullBytes, packedBytesMax + 1, leanBytesMax + 1} {
+		b := &Batch{Lean: i%2 == 0}
+		b.Add(about(1, incompressible(random, n), 0))
+		w.lean.pace = pace{}
+		w.writeBatch(b)
+		sent = append(sent, b.Frames...)
+	}
+	w.flush()
+	err := readBatches(&stream, newLeanEnd(0).ledger, func(b *Batch) { got = append(got, b.Frames...) })
+	if err != io.EOF || !slices.EqualFunc(got, sent, bytes.Equal) {
+		t.Errorf("%d frames of %d came, or some changed: %v", len(got), len(sent), err)
+	}
 }
