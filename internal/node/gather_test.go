@@ -73,3 +73,13 @@ func TestReadsRenewalsAndAcknowledgementsDoNotGather(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderThatBringsManyBytesLeavesTheStepToAnotherGoroutine(t *testing.T) {
+	m := &member{backlog: make(chan struct{}, 1)} // which has no replica to step
+	for range 2 {
+		m.doForReader([][]byte{make([]byte, bulkBytesMin/2), make([]byte, bulkBytesMin/2)}, false, func() {})
+	}
+	if len(m.backlog) != 1 || len(m.inbox) != 2 || !m.stepping {
+		t.Errorf("the turn was passed on %d times, with %d inputs", len(m.backlog), len(m.inbox))
+	}
+}
