@@ -11,9 +11,12 @@ import (
 // The functions in this file give package checkpoint the encodings of the bucket's objects. Each makes or
 // reads a run of sections that are bound to a name, and are not encrypted.
 
+// A LocalPacker uses its memory again, so each result is good until its next call. The zero one is ready.
+type LocalPacker struct{ packer }
+
 // PackKeys encodes keys as a snapshot's part does.
-func PackKeys(name string, keys []*entry.KeyValue) []byte {
-	p := packer{name: name}
+func (p *LocalPacker) PackKeys(name string, keys []*entry.KeyValue) []byte {
+	p.begin(nil, name, 0)
 	p.appendKeys(keys, defaultBlockBytes)
 	return p.object
 }
@@ -28,8 +31,9 @@ func UnpackKeys(name string, data []byte) ([]*entry.KeyValue, error) {
 }
 
 // PackSummaries encodes a position, and then the summaries of the entries after it as a chunk does.
-func PackSummaries(name string, after entry.Position, entries []*entry.Entry) []byte {
-	p := packer{name: name, block: entry.AppendPosition(nil, after)}
+func (p *LocalPacker) PackSummaries(name string, after entry.Position, entries []*entry.Entry) []byte {
+	p.begin(nil, name, 0)
+	p.block = entry.AppendPosition(p.block, after)
 	p.endBlock()
 	for i, e := range entries {
 		p.appendSummary(e, i == len(entries)-1, defaultBlockBytes)

@@ -131,7 +131,7 @@ func TestDamageToAnyFileCostsOnlyTime(t *testing.T) {
 			r.disk.WriteFile(path, data)
 		},
 		"misplaced": func(r *rig, path string, data []byte) {
-			r.disk.WriteFile(path, archive.PackKeys("other", archive.AllKeys(r.States[3])))
+			r.disk.WriteFile(path, new(archive.LocalPacker).PackKeys("other", archive.AllKeys(r.States[3])))
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {

@@ -63,6 +63,9 @@ type writer struct {
 	line  uint64 // 0 before the first step
 	draft *draft // or nil
 
+	packer   archive.LocalPacker
+	packedAt time.Time // its memory is let go after a batchInterval without use
+
 	batchAt, checkAt, baseAt time.Time // not before
 	restUntil                time.Time // is zero unless it rests
 	readBack
@@ -94,6 +97,9 @@ func (k *Keeper) Run(ctx context.Context, n Node) {
 // Step extends the trail and writes one file of a base, if those are due. It reports whether a base is unfinished.
 func (k *Keeper) Step(now time.Time, n Node) (more bool) {
 	k.steppedAt.Store(&now)
+	if now.Sub(k.packedAt) >= batchInterval {
+		k.packer = archive.LocalPacker{}
+	}
 	if !k.restUntil.IsZero() {
 		if now.Before(k.restUntil) {
 			k.makeRoom(n, n.SpareBytes() < 0)
@@ -143,7 +149,7 @@ func (k *Keeper) step(now time.Time, n Node) error {
 	held := k.tail.held(bytesMin, n.Flushed())
 	k.chooseLine(held.gaps)
 	if len(held.entries) > 0 {
-		k.batchAt = now.Add(batchInterval)
+		k.batchAt, k.packedAt = now.Add(batchInterval), now
 		if err := k.extendTrail(n, held); err != nil {
 			return err
 		}
@@ -197,7 +203,7 @@ func (k *Keeper) extendTrail(n Node, held stretch) error {
 			f.work += int64(max(1, len(rest[f.count].Changes)))
 		}
 		f.work += fileWork + int64(bytes/summaryBytesPerWork)
-		if err := k.add(n, f, archive.PackSummaries(f.label(0), after, rest[:f.count])); err != nil {
+		if err := k.add(n, f, k.packer.PackSummaries(f.label(0), after, rest[:f.count])); err != nil {
 			return err
 		}
 		if after, rest = rest[f.count-1].Position, rest[f.count:]; !k.tail.release(held.gaps, after) {
@@ -245,8 +251,9 @@ func (k *Keeper) extendDraft(now time.Time, n Node) error {
 	f := file{kind: keysFile, line: k.line, at: d.position.Index, count: d.parts}
 	if len(d.keys) > 0 {
 		keys := takeKeys(d.keys, k.options.FileBytes)
-		sections := archive.PackKeys(f.label(d.position.Checksum), keys)
+		sections := k.packer.PackKeys(f.label(d.position.Checksum), keys)
 		f.work, d.keys, d.parts = int64(len(keys)+len(sections)/baseBytesPerWork), d.keys[len(keys):], d.parts+1
+		k.packedAt = now
 		clear(keys)
 		return k.add(n, f, sections)
 	}
