@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
@@ -97,12 +98,12 @@ func (v *valueSources) askForValues(ctx context.Context, name string, question [
 
 func (c *calls) answerValues(ctx context.Context, question *codec.Reader) (answer []byte) {
 	kvs := readVersions(question, func() []byte { return nil })
-	c.history.WithLocalValues(ctx, kvs, func(values [][]byte) { answer = encodeValues(values) })
+	c.history.WithLocalValues(ctx, kvs, func(values [][]byte) { answer = encodeValues(ctx, values) })
 	return answer
 }
 
 func (c *calls) answerSpilledValues(ctx context.Context, question *codec.Reader) []byte {
-	return encodeValues(c.history.SpilledValues(ctx, readVersions(question, question.Bytes)))
+	return encodeValues(ctx, c.history.SpilledValues(ctx, readVersions(question, question.Bytes)))
 }
 
 // readVersions returns none if the question is malformed.
@@ -117,12 +118,12 @@ func readVersions(question *codec.Reader, readKey func() []byte) (kvs []*entry.K
 	return kvs
 }
 
-func encodeValues(values [][]byte) []byte {
+func encodeValues(ctx context.Context, values [][]byte) []byte {
 	bytes := 0
 	for _, value := range values {
 		bytes += len(value) + 4
 	}
-	answer := make([]byte, 0, bytes)
+	answer := transport.RoomForAnswer(ctx, bytes)
 	for _, value := range values {
 		answer = codec.AppendBytes(answer, value)
 	}

@@ -207,28 +207,48 @@ func (t *Transport) answerCalls(ctx context.Context, peer string, sock *socket, 
 		case <-ctx.Done():
 			return
 		}
-		endTurn := sync.OnceFunc(func() { <-turns })
+		a := &answering{endTurn: sync.OnceFunc(func() { <-turns })}
 		var question []byte
 		if question, err = readBytes(conn, length); err == nil {
-			err = cmp.Or(writeFrame(conn, t.config.Answer(context.WithValue(ctx, endTurnKey{}, endTurn), question)), sock.flush())
+			err = cmp.Or(writeFrame(conn, t.config.Answer(context.WithValue(ctx, answeringKey{}, a), question)), sock.flush())
 		}
-		endTurn()
+		if a.endTurn(); a.room != nil {
+			answerScratches.Put(a.room)
+		}
 	}
 }
 
-type endTurnKey struct{}
+// An answering is what the context of a Config.Answer carries.
+type answering struct {
+	endTurn func()
+	room    *[]byte // or nil
+}
+
+type answeringKey struct{}
+
+// RoomForAnswer gives a Config.Answer an empty slice with room for so many bytes. It is used again once the answer is sent.
+func RoomForAnswer(ctx context.Context, bytes int) []byte {
+	a, ok := ctx.Value(answeringKey{}).(*answering)
+	if !ok || bytes > scratchBytesMax {
+		return make([]byte, 0, bytes)
+	}
+	a.room = answerScratches.borrow(bytes)
+	return *a.room
+}
 
 // EndTurn is for a Config.Answer that may wait long, and whose memory has other bounds. Its call no longer holds up the peer's others.
 func EndTurn(ctx context.Context) {
-	if end, ok := ctx.Value(endTurnKey{}).(func()); ok {
-		end()
+	if a, ok := ctx.Value(answeringKey{}).(*answering); ok {
+		a.endTurn()
 	}
 }
 
 // writeFrame sends a short frame as one record of TLS.
 func writeFrame(w io.Writer, frame []byte) error {
 	first := frame[:min(len(frame), recordBytes-4)]
-	_, err := w.Write(append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(first)), uint32(len(frame))), first...))
+	record := recordScratches.borrow(recordBytes)
+	defer recordScratches.Put(record)
+	_, err := w.Write(append(binary.LittleEndian.AppendUint32(*record, uint32(len(frame))), first...))
 	if err == nil && len(first) < len(frame) {
 		_, err = w.Write(frame[len(first):])
 	}

@@ -73,6 +73,31 @@ func TestCallsThatEndTheirTurnsHoldUpNoOthers(t *testing.T) {
 	callers.Wait()
 }
 
+func TestAnswersThatUseTheSameRoomArriveUnchanged(t *testing.T) {
+	t.Parallel()
+	var d directory
+	answerTo := func(question []byte) []byte { return bytes.Repeat(question, 1+int(question[0])*recordBytes/8) }
+	a, b := d.start(t, "a"), d.start(t, "b", func(c *Config) {
+		c.Answer = func(ctx context.Context, question []byte) []byte {
+			answer := answerTo(question)
+			return append(RoomForAnswer(ctx, len(answer)), answer...)
+		}
+	})
+	a.Meet("b", b.Address)
+	a.await("up", "b")
+	var callers sync.WaitGroup
+	for i := range byte(callsMax) {
+		callers.Go(func() {
+			for j := range byte(10) {
+				if answer, err := a.Call(t.Context(), "b", []byte{i, j}); err != nil || !bytes.Equal(answer, answerTo([]byte{i, j})) {
+					t.Errorf("call %d of caller %d got %d other bytes: %v", j, i, len(answer), err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
 func TestBothEndsOfACallMustHaveAKeyFromTheBucket(t *testing.T) {
 	t.Parallel()
 	var ours, theirs directory

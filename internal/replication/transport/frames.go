@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/parcel"
@@ -116,9 +114,6 @@ func readBatches(r io.Reader, l *ledger, yield func(*Batch)) error {
 	}
 }
 
-// longScratches are shared by all streams, so that one that was busy once holds no memory for it.
-var longScratches = sync.Pool{New: func() any { return new([]byte) }}
-
 // read adds what follows a word. What nobody keeps is read into scratch, or into a longer one.
 func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte, lean *leanReader) error {
 	badLean := kind == kindLean && (lean.ledger == nil || length > 2*leanBytesMax)
@@ -127,12 +122,11 @@ func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte, lean 
 		return fmt.Errorf("%w: %d bytes of kind %d", codec.ErrCorrupt, length, kind>>30)
 	}
 	bytes := scratch[:min(length, len(scratch))]
-	if kind == kindFrame || kind == kindParcel || length > leanBytesMax {
+	if kind == kindFrame || kind == kindParcel || length > scratchBytesMax {
 		bytes = make([]byte, length)
 	} else if length > len(scratch) {
-		long := longScratches.Get().(*[]byte)
-		defer longScratches.Put(long)
-		*long = slices.Grow((*long)[:0], length)
+		long := batchScratches.borrow(length)
+		defer batchScratches.Put(long)
 		bytes = (*long)[:length]
 	}
 	if _, err := io.ReadFull(r, bytes); err != nil {
