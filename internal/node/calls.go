@@ -4,10 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"sync"
-	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -30,13 +27,8 @@ const (
 	askUpload
 	askPace
 	askSpilledValues
+	askStaysFrom
 )
-
-// catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
-const catchUpTimeout = 500 * time.Millisecond
-
-// vouchTimeout is how long a node may read its values before it says that it stays. It is less than askTimeout.
-const vouchTimeout = 2500 * time.Millisecond
 
 // calls is the member as it asks and answers those questions.
 type calls member
@@ -104,66 +96,6 @@ func (c *calls) localChunk(chunk head.Chunk) []byte {
 	return c.archive.RepackChunk(chunk, records)
 }
 
-// A holding is how much of the present state a node has, and goes on having.
-type holding byte
-
-const (
-	holdsNothing holding = iota // it is stopping too, is light, is behind, or does not answer
-	holdsKeys                   // it lacks some values or had no time to read them, or has the keys only in memory
-	holdsAll
-)
-
-// bestHolding returns the most that any other node holds of the state at a position.
-// All are asked at once, so that one with a slow disk does not use up the time.
-func (c *calls) bestHolding(ctx context.Context, at entry.Position) (best holding) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	names := c.Names()
-	answers := make(chan holding, len(names))
-	for _, name := range names {
-		asking.Go(func() {
-			held := holdsNothing
-			if answer, err := c.transport.Call(ctx, name, entry.AppendPosition([]byte{askStays}, at)); err == nil && len(answer) == 1 {
-				held = holding(answer[0])
-			}
-			answers <- held
-		})
-	}
-	for range names {
-		if best = max(best, <-answers); best == holdsAll {
-			break
-		}
-	}
-	return best
-}
-
-// ownHolding looks at stopping last. A node sets that before it asks, so of several that stop
-// together, at least one is told by all the others that they hold nothing.
-func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
-	if (*member)(c).Status().Light {
-		return holdsNothing
-	}
-	asked := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
-	defer cancel()
-	for c.history.Current() == nil || c.history.Current().Position().Compare(at) < 0 {
-		if c.stopping.Load() || time.Since(asked) > catchUpTimeout || wait.Sleep(ctx, tickInterval) != nil {
-			return holdsNothing
-		}
-	}
-	// What a failed disk still gives may be only in the kernel's memory.
-	hasValues := !c.stopping.Load() && !(*member)(c).Status().DiskFailed && c.history.HasEveryValue(ctx)
-	switch {
-	case c.stopping.Load() || (*member)(c).Status().Restoring:
-		return holdsNothing
-	case hasValues && (*member)(c).checkpointLack() == nil:
-		return holdsAll
-	}
-	return holdsKeys
-}
-
 // answer returns nothing for a question that it cannot read.
 func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 	if len(question) == 0 {
@@ -199,7 +131,15 @@ func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
 		answer = codec.AppendBool(nil, (*member)(c).serves())
 	case askStays:
 		if at := entry.ReadPosition(&r); r.Finish() == nil {
-			answer = []byte{byte(c.ownHolding(ctx, at))}
+			held, rest := c.ownHolding(ctx, at, nil)
+			if rest != nil {
+				held = min(held, holdsKeys)
+			}
+			answer = []byte{byte(held)}
+		}
+	case askStaysFrom:
+		if at, bookmark := entry.ReadPosition(&r), r.Bytes(); r.Finish() == nil {
+			answer = answerPiece(bookmark, func(from []byte) (holding, []byte) { return c.ownHolding(ctx, at, from) })
 		}
 	}
 	return answer

@@ -21,7 +21,7 @@ import (
 
 // A disk has only a cache of the keys, and may be thrown away once its node has stopped. So before a node stops it makes
 // sure that it does not have the last copy. As a rule another node says that it stays and has everything,
-// once it has read its values. If none does, it checks the bucket, and goes on working while that is repaired.
+// once it has read its values. Until one does, it checks the bucket, and goes on working while that is repaired.
 
 const (
 	// askTimeout is how long the other nodes have to say that they stay. Each reads its values first.
@@ -40,7 +40,9 @@ func (m *member) leave(ctx context.Context) error {
 	if m.stopping.Store(true); m.Status().Light && !m.inherited.Load() {
 		return m.leaveLightly(ctx)
 	}
-	doubt := m.awaitOtherCopy(ctx)
+	peer, end := newVouching(ctx, func(ctx context.Context) bool { return (*calls)(m).vouchesInPieces(ctx, m.ownPosition()) })
+	defer end()
+	doubt := m.awaitOtherCopy(ctx, peer)
 	lost := errors.As(doubt, new(*archive.DamageError))
 	if !lost && (doubt != nil || m.Status().HeadLost != nil) && m.bucketWasEmptied(ctx) {
 		lost, doubt = true, errors.New("objects that this node's last head names are gone from the bucket")
@@ -54,12 +56,12 @@ func (m *member) leave(ctx context.Context) error {
 	err := m.leaveCluster(leaving)
 	if err == nil && doubt != nil && !errors.Is(doubt, archive.ErrPartlyRead) {
 		// The bucket may have come back, or have been repaired.
-		if again := m.findOtherCopy(leaving); again == nil || !lost && errors.Is(again, archive.ErrPartlyRead) {
+		if again := m.findOtherCopy(leaving, peer); again == nil || !lost && errors.Is(again, archive.ErrPartlyRead) {
 			doubt = again
 		}
 	}
 	if err == nil && errors.Is(doubt, archive.ErrPartlyRead) {
-		if doubt = m.readWholeBucket(ctx); archive.IsDamage(doubt) {
+		if doubt = peer.or(ctx, m.readWholeBucket); archive.IsDamage(doubt) {
 			doubt = m.saveLastCopy(ctx, doubt)
 		}
 	}
@@ -70,7 +72,7 @@ func (m *member) leave(ctx context.Context) error {
 }
 
 // awaitOtherCopy returns nil once the bucket, or a node that stays, has all of the present state.
-func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
+func (m *member) awaitOtherCopy(running context.Context, peer vouching) (doubt error) {
 	// A halted node never leaves cleanly, and says why.
 	if m.Status().HeadLost != nil {
 		return nil
@@ -78,7 +80,7 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 	ctx, cancel := context.WithTimeout(running, repairTimeout)
 	defer cancel()
 	for {
-		err := m.findOtherCopy(ctx)
+		err := m.findOtherCopy(ctx, peer)
 		if ctx.Err() != nil && err != nil && doubt != nil {
 			return doubt // which says more than that time ran out
 		}
@@ -96,7 +98,7 @@ func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
 }
 
 // findOtherCopy is one attempt of awaitOtherCopy.
-func (m *member) findOtherCopy(ctx context.Context) error {
+func (m *member) findOtherCopy(ctx context.Context, peer vouching) error {
 	if err := m.archive.SpillDamage(); err != nil { // the bucket may be unable to get past it without this node
 		return err
 	}
@@ -108,7 +110,8 @@ func (m *member) findOtherCopy(ctx context.Context) error {
 		return nil
 	case holdsKeys:
 		// The cluster goes on, so this machine may be about to be replaced. Only a read of every value shows that it can be.
-		return m.archive.CheckNow(ctx, repairTimeout-askTimeout)
+		peer.begin()
+		return peer.or(ctx, func(ctx context.Context) error { return m.archive.CheckNow(ctx, repairTimeout-askTimeout) })
 	}
 	err := m.archive.CheckNow(ctx, lastReadTimeout)
 	// A node that has just started may not have heard the others at first.
@@ -118,15 +121,19 @@ func (m *member) findOtherCopy(ctx context.Context) error {
 	return err
 }
 
-// askWhoStays returns the most that another node holds of this one's state or, before its restore, of the bucket's.
+// askWhoStays returns the most that another node holds of ownPosition's state.
 func (m *member) askWhoStays(ctx context.Context) holding {
-	at := m.Status().Head.Tip
-	if state := m.history.Current(); state != nil {
-		at = state.Position()
-	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return (*calls)(m).bestHolding(ctx, at)
+	return (*calls)(m).bestHolding(ctx, m.ownPosition())
+}
+
+// ownPosition is that of this node's state or, before its restore, of the bucket's.
+func (m *member) ownPosition() entry.Position {
+	if state := m.history.Current(); state != nil {
+		return state.Position()
+	}
+	return m.Status().Head.Tip
 }
 
 // diskMayHaveData is for a node that has yet to restore. An earlier process may have left it a last copy of keys or values.

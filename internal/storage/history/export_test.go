@@ -27,3 +27,9 @@ func (h *History) HasView(revision int64) bool {
 	defer h.mu.Unlock()
 	return h.listed.find(revision) != nil
 }
+
+// HasEveryValue reports whether one call of ReadLiveValues reads all.
+func (h *History) HasEveryValue(ctx context.Context) bool {
+	rest, ok := h.ReadLiveValues(ctx, nil)
+	return ok && rest == nil
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
@@ -85,52 +84,6 @@ func (h *History) SpilledValues(ctx context.Context, kvs []*entry.KeyValue) [][]
 		}
 	}))
 	return values
-}
-
-// HasEveryValue reports whether it has read all the live values from this node's cache before ctx ended. A disk
-// can rot, fail or hang, so the index proves nothing. Nor does a recent record, which will soon leave memory.
-func (h *History) HasEveryValue(ctx context.Context) bool {
-	has := h.sharing.share.Load() == nil
-	var buffer []byte
-	var batch []*entry.KeyValue // of those that are not at hand
-	var bytes int
-	readBatch := func() {
-		h.loadFromDisk(ctx, batch, everyPlace(batch))
-		for _, kv := range batch {
-			has = has && !(kv.NeedsLoading() && h.Current().Get(kv.Key).Equal(kv))
-		}
-		has, batch, bytes = has && ctx.Err() == nil, batch[:0], 0
-		yield.Yield()
-	}
-	eachLarge(h.Current(), func(_ int, kv *entry.KeyValue) {
-		if !has {
-			return
-		}
-		id := kv.ValueID()
-		if value, found := h.Find(id); found { // copyValues may not have come to it
-			h.cacheRecent(id, value)
-		} else {
-			h.copyLingering(id)
-		}
-		if value, found := h.options.Values.GetNoWait(id, buffer); found {
-			buffer = value
-		} else {
-			batch = append(batch, kv.Unloaded())
-		}
-		if bytes += kv.Value.Len(); bytes >= localBatchBytes {
-			readBatch()
-		}
-	})
-	readBatch()
-	return has
-}
-
-func everyPlace(kvs []*entry.KeyValue) []int {
-	places := make([]int, len(kvs))
-	for i := range places {
-		places[i] = i
-	}
-	return places
 }
 
 // askPeers passes yield the values that the peers give at once, and returns kvs with nil in their places.
