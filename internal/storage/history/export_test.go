@@ -33,3 +33,9 @@ func (h *History) HasEveryValue(ctx context.Context) bool {
 	rest, ok := h.ReadLiveValues(ctx, nil)
 	return ok && rest == nil
 }
+
+// Mark makes a marking, and returns how many values it found missing.
+func (h *History) Mark() int {
+	missing, _ := h.mark(h.options.Values.Mark())
+	return len(missing)
+}

@@ -100,11 +100,12 @@ func (x *index) find(k key) (location, []byte) {
 func (x *index) mark(k key) location {
 	s := x.lock(k)
 	defer s.mu.Unlock()
-	p := s.slots.get(k).location()
-	if p != nowhere {
-		s.slots.set(k, slotOf(p, uint8(x.markings.Load())))
+	at := s.slots.find(k)
+	if at == nil {
+		return nowhere
 	}
-	return p
+	*at = slotOf(at.location(), uint8(x.markings.Load()))
+	return at.location()
 }
 
 // set moves a key, and reports whether it did. A move from nowhere is a put, and replaces

@@ -91,11 +91,15 @@ func (c *Cache) Mark() *Marking {
 // Keep protects a value from Sweep, and reports whether the cache holds it.
 // It reads the value only if its segment has lost another, and the disk does not hang.
 func (m *Marking) Keep(id entry.ValueID) (held bool) {
-	c, k := m.cache, m.cache.keyOf(id)
-	if len(m.doubted) > 0 && m.doubted[c.index.mark(k).segment] {
+	k := m.cache.keyOf(id)
+	m.readIfDoubted(k, id)
+	return m.cache.keep(k)
+}
+
+func (m *Marking) readIfDoubted(k key, id entry.ValueID) {
+	if c := m.cache; len(m.doubted) > 0 && m.doubted[c.index.mark(k).segment] {
 		c.disk.Try(func() { c.Get(id) })
 	}
-	return c.keep(k)
 }
 
 // Sweep forgets what was put before Mark and not kept, and reclaims the space.

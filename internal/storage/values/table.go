@@ -62,10 +62,20 @@ func search(hash uint64, cells []cell) int {
 	return i
 }
 
+// find returns k's slot, which must not be made zero, or nil.
+func (t *table) find(k key) *slot {
+	if cells := t.all(); cells != nil {
+		if s := &cells[search(k.hash(), cells)].slot; *s != (slot{}) {
+			return s
+		}
+	}
+	return nil
+}
+
 // get returns k's slot, which is zero if it has none.
 func (t *table) get(k key) slot {
-	if cells := t.all(); cells != nil {
-		return cells[search(k.hash(), cells)].slot
+	if s := t.find(k); s != nil {
+		return *s
 	}
 	return slot{}
 }
