@@ -37,6 +37,22 @@ func WarmRecords(records []Record) {
 	runtime.KeepAlive(sum)
 }
 
+// WarmVersions reads versions, of which any may be nil, and their keys.
+func WarmVersions(versions []*KeyValue) {
+	var sum int64
+	for _, kv := range versions {
+		if kv != nil {
+			sum += int64(len(kv.Key)) + kv.Lease
+		}
+	}
+	for _, kv := range versions {
+		if kv != nil && len(kv.Key) > 0 {
+			sum += int64(kv.Key[len(kv.Key)-1])
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // WarmKeysAt is for a loop over records to call at each. Now and then it reads the first keys of the next few.
 func WarmKeysAt(records []Record, i int) {
 	const together = 32

@@ -97,7 +97,7 @@ func (t *keyTable) ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) {
 		for i := range versions {
 			versions[i] = t.versions.at(slots[i])
 		}
-		warm(versions)
+		entry.WarmVersions(versions)
 		for _, kv := range versions {
 			if !yield(kv) {
 				return false
@@ -243,6 +243,6 @@ func (f *keyFinder) readAhead(key []byte) {
 	for n, i := range ahead {
 		versions[n] = f.versions.at(i)
 	}
-	warm(versions[:len(ahead)])
+	entry.WarmVersions(versions[:len(ahead)])
 	f.next, f.ahead = ahead, ahead
 }

@@ -186,21 +186,5 @@ func (f *Prefetcher) Flush() {
 			p[i].write.Load()
 		}
 	}
-	warm(versions[:len(keys)])
-}
-
-// warm reads versions, of which any may be nil, and their keys.
-func warm(versions []*entry.KeyValue) {
-	var sum int64
-	for _, kv := range versions {
-		if kv != nil {
-			sum += int64(len(kv.Key)) + kv.Lease
-		}
-	}
-	for _, kv := range versions {
-		if kv != nil && len(kv.Key) > 0 {
-			sum += int64(kv.Key[len(kv.Key)-1])
-		}
-	}
-	runtime.KeepAlive(sum)
+	entry.WarmVersions(versions[:len(keys)])
 }

@@ -106,6 +106,16 @@ func (s *State) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error
 	return nil
 }
 
+// Versions yields the version of each key, in order. Unlike Ascend it reads none of them, which is quicker for a caller that does not either.
+func (s *State) Versions(yield func(*entry.KeyValue) bool) {
+	if s.keys.len() == 0 {
+		return
+	}
+	s.keys.order.root.ascendLeaves(0, func(slots []slot) bool {
+		return !slices.ContainsFunc(slots, func(i slot) bool { return !yield(s.keys.versions.at(i)) })
+	})
+}
+
 func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 
 // Apply returns the state after e, which must follow s, and e's record. The state

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -28,6 +29,9 @@ import (
 // decodersMax bounds the cores that reading a snapshot's keys, or many values, takes.
 const decodersMax = 8
 
+// keysBetweenYields are listed in about a millisecond.
+const keysBetweenYields = 16 << 10
+
 // A partLayout says where a part's sections are.
 type partLayout struct {
 	firstKey               []byte
@@ -48,10 +52,11 @@ type Loader = func(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) er
 // AllKeys returns state's, in order.
 func AllKeys(state *store.State) []*entry.KeyValue {
 	keys := make([]*entry.KeyValue, 0, state.Keys())
-	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
-		keys = append(keys, kv)
-		return true
-	})
+	for kv := range state.Versions {
+		if keys = append(keys, kv); len(keys)%keysBetweenYields == 0 {
+			yield.Yield()
+		}
+	}
 	return keys
 }
 
@@ -142,6 +147,9 @@ func (p *packer) packPart(keys, values []*entry.KeyValue, blockBytes int) partLa
 
 func (p *packer) appendKeys(keys []*entry.KeyValue, blockBytes int) {
 	for i, kv := range keys {
+		if i%warmedKeys == 0 {
+			entry.WarmVersions(keys[i:min(i+warmedKeys, len(keys))])
+		}
 		if p.block = entry.AppendVersion(codec.AppendBytes(p.block, kv.Key), kv); len(p.block) >= blockBytes || i == len(keys)-1 {
 			p.endBlock()
 		}

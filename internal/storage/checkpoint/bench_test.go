@@ -78,3 +78,26 @@ func BenchmarkRestart(b *testing.B) {
 	b.ReportMetric(float64(trailTook.Nanoseconds())/float64(changes), "trail-ns/write")
 	b.ReportMetric(float64(k.DiskBytes()-baseBytes)/float64(changes), "trail-B/write")
 }
+
+// BenchmarkBase writes keys that lie in memory in no order, as they do once they have been written for a while.
+func BenchmarkBase(b *testing.B) {
+	versions, value := make([]*entry.KeyValue, *benchKeys), make([]byte, entry.SmallValueBytesMax+1)
+	for revision, n := range rand.Perm(*benchKeys) {
+		copy(value, fmt.Sprint(rand.Uint64()))
+		kv := entry.KeyValue{Key: fmt.Appendf(nil, "/registry/pods/namespace-%04d/task-%08d", n/1000, n), Value: entry.ValueAt(0, value)}
+		kv.CreateRevision, kv.ModRevision, kv.Version = 2, int64(revision+2), 1+rand.Int64N(100)
+		versions[n] = kv.Unloaded()
+	}
+	state, err := store.Load(store.Empty().AppendMeta(nil), [][]*entry.KeyValue{versions})
+	if err != nil {
+		b.Fatal(err)
+	}
+	f := &fleet{state: state}
+	b.ReportAllocs()
+	for b.Loop() {
+		k := New(Options{FS: wal.OS, DataDir: b.TempDir(), HoldBytes: math.MaxInt64}, wal.Contents{Base: f.state.Position()}, nil)
+		for k.Step(time.Now(), f) {
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N**benchKeys), "ns/key")
+}
