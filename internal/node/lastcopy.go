@@ -40,7 +40,13 @@ func (m *member) leave(ctx context.Context) error {
 	if m.stopping.Store(true); m.Status().Light && !m.inherited.Load() {
 		return m.leaveLightly(ctx)
 	}
-	peer, end := newVouching(ctx, func(ctx context.Context) bool { return (*calls)(m).vouchesInPieces(ctx, m.ownPosition()) })
+	peer, end := newVouching(ctx, func(ctx context.Context) bool {
+		vouched := (*calls)(m).vouchesInPieces(ctx, m.ownPosition())
+		if vouched {
+			m.logger.Info("a node that stays has read all its values, so this one need not check the bucket")
+		}
+		return vouched
+	})
 	defer end()
 	doubt := m.awaitOtherCopy(ctx, peer)
 	lost := errors.As(doubt, new(*archive.DamageError))

@@ -608,3 +608,33 @@ func BenchmarkHeartbeats(b *testing.B) {
 		}
 	}
 }
+
+func TestAKeeperKeepsWhatItIsGivenAndNamesWhatIsLacking(t *testing.T) {
+	c, _ := start(t, Options{Dir: t.TempDir()})
+	const held, asked = 3*touchedKeys + 5, 4*touchedKeys + 7
+	put(t, c, 0, held)
+	var lacking []int64
+	var handles []Handle
+	marking := c.Mark()
+	keeper := marking.Keeper(func(kv *entry.KeyValue) { lacking = append(lacking, kv.Version) })
+	for n := 1; n < asked; n++ {
+		id, _ := sample(n)
+		handles = append(handles, keeper.Keep(id, &entry.KeyValue{Version: int64(n)}))
+	}
+	keeper.Flush()
+	marking.Sweep(t.Context())
+	if len(lacking) != asked-held || lacking[0] != held || lacking[len(lacking)-1] != asked-1 {
+		t.Error("it lacks", lacking)
+	}
+	wantHits(t, c, 0, 1, 0)
+	wantHits(t, c, 1, held, held-1)
+
+	marking = c.Mark()
+	for _, h := range handles[9:] {
+		keeper.KeepAgain(h)
+	}
+	keeper.Flush()
+	marking.Sweep(t.Context())
+	wantHits(t, c, 0, 10, 0)
+	wantHits(t, c, 10, held, held-10)
+}
