@@ -333,6 +333,7 @@ Each is true of the commits that it names.
 - [825](825-trying-to-break-encryption-and-guests.md) Trying to break encryption, guests and long lists
 - [731](731-a-second-reading-of-changed-tests.md) A second reading of the tests that changed
 - [820](820-the-last-figures.md) The last figures of the release, beside both earlier versions and etcd
+- [2027-01-10](runs/run-2027-01-10-seeds-after-the-new-routes.md) Fresh seeds after the new routes, and a second reading of the tests that changed
 
 ## Removing faults by design
 

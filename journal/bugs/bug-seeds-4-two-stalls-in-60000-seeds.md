@@ -13,3 +13,13 @@ The leader could wait for a petitioner that holds the tip, or the others could h
 
 **seeds-5, seed 990000941 of `TestOutageSeeds`.** A node that restarts without a checkpoint draws two reads at a time, for 398 chunks at 150 ms each. It is at 360 when the script's 30 s are over.
 Seed 7101205 in [946](../946-giving-way-only-to-a-successor.md) is the same. The restore never stops, so the script's allowance may be what is wrong. It is unchanged.
+
+## Later seeds
+
+The marked tests' seeds had stopped showing these, though nothing was mended, so two have new ones.
+
+**seeds-4, seed 3300002351 of `TestCutSeeds`.** Seven nodes are cut into sides of three, two and two. Two voters of a small side seal and win, empty the voters, and give way. The larger side serves after 4.9 s, and has confirmed no write at 5 s.
+
+**seeds-5, seeds 3100000928 of `TestOutageSeeds` and 3300001083 of `TestGuestSeeds`.** A node draws two reads at a time, and replays over 600 chunks at 13 a second. With eight reads or more, as a diagnosis, the first seed passes.
+A real node limits its reads by their bytes, and would read 256 such chunks at once, so the draw stands for chunks that are huge. It is unchanged.
+In both seeds a snapshot is taken in the middle of the replay. A restore that went over to it would end sooner, but might also keep beginning again. That was not tried.

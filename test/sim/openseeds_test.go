@@ -17,13 +17,13 @@ func TestWritesGoOnThoughTheNamedSuccessorIsStillRestoring(t *testing.T) {
 
 func TestWritesGoOnThoughTheSmallerSideOfACutTakesOverFirst(t *testing.T) {
 	known.SlowBug(t, "seeds-4", "no write was confirmed for 5s")
-	if _, err := runLightSeed(1050103874, nil); err != nil {
+	if _, err := runCutSeed(3300002351, nil); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestANodeThatReadsTwoChunksAtATimeIsBackWithinHalfAMinute(t *testing.T) {
-	known.SlowBug(t, "seeds-5", "is not ready")
+	known.SlowBug(t, "seeds-5", "no progress in 1m0s: a is not ready")
 	if _, err := runOutageSeed(3100000928, nil); err != nil {
 		t.Fatal(err)
 	}
