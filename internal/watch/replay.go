@@ -136,7 +136,7 @@ func (r *replayer) passFor(w *watcher) (best *pass, isNew bool) {
 	for _, p := range r.passes {
 		switch {
 		case p.offshoot || p.pace != w.pace || p.fromMemory != inMemory:
-		case !inMemory && !(r.near(p.position, w.next) && r.near(w.next, p.position)):
+		case !r.near(p.position, w.next, inMemory) || !r.near(w.next, p.position, inMemory):
 		case !inMemory && r.hub.history.IsSpilled(p.position) != spilled: // one of them may wait for hours for the bucket
 		case p.selective:
 			selectiveRivals++
@@ -163,6 +163,7 @@ func (r *replayer) behind(revision int64) int64 {
 }
 
 // near reports whether a cursor may be made to wait for a pass at position.
-func (r *replayer) near(position, cursor int64) bool {
-	return r.behind(position) <= spread*r.behind(cursor)
+func (r *replayer) near(position, cursor int64, inMemory bool) bool {
+	behind := r.behind(position)
+	return behind <= spread*r.behind(cursor) || inMemory && behind <= bulkRevisions
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"math"
 
+	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive/chunk"
 )
 
 // chaseFactor is how many times as far behind as the oldest recent record a reader may be, and have records kept for it.
 const chaseFactor = 8
+
+// pieceBytes of recent records, with what they replaced, take about a third of a millisecond to unpack.
+const pieceBytes = 256 << 10
 
 // A Chase is for a reader that must catch up with the writes. The bucket takes a third of a second to answer, and on a
 // busy node more records leave memory meanwhile. So a reader that only ever fetched what had left would never get into
@@ -31,11 +35,7 @@ func (c *Chase) Recent(from int64) (records []entry.Record, inMemory bool) {
 	h := c.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if inMemory = from >= h.recent.from; inMemory {
-		records, _ = h.recent.since(from)
-	} else if lingering := h.lingering.after(from); from >= c.first && len(lingering) > 0 && lingering[0].Revision == from {
-		records, inMemory = lingering, true
-	}
+	records, inMemory = c.findLocked(from)
 	next := h.Current().Revision() + 1
 	if !inMemory && !c.missed && (next-from)/chaseFactor > next-h.recent.from {
 		from = math.MaxInt64
@@ -43,6 +43,18 @@ func (c *Chase) Recent(from int64) (records []entry.Record, inMemory bool) {
 	c.missed = c.missed && !inMemory
 	h.lingering.setCursor(c, from)
 	return records, inMemory
+}
+
+func (c *Chase) findLocked(from int64) (records []entry.Record, inMemory bool) {
+	h := c.history
+	if from >= h.recent.from {
+		records, _ = h.recent.since(from)
+		return records, true
+	}
+	if lingering := h.lingering.after(from); from >= c.first && len(lingering) > 0 && lingering[0].Revision == from {
+		return lingering, true
+	}
+	return nil, false
 }
 
 // Scan is History.Scan, but may go on into records that are still recent, and unpacks only what it is asked to.
@@ -68,6 +80,63 @@ func (c *Chase) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit P
 	}))
 	c.missed = c.missed || err == nil && !stopped
 	return through, err
+}
+
+// ScanRecent visits the records from from through through, for as long as Recent has them. They come in pieces, by way of the
+// decoders, so that unpacking their values is spread and bounded as it is for a Scan.
+func (c *Chase) ScanRecent(ctx context.Context, from, through int64, visit Visitor) {
+	type visited struct {
+		inOrder func() bool
+		bytes   int
+		next    int64
+	}
+	var (
+		h         = c.history
+		heldMax   = int(h.options.ownBytes(decodeAheadBytesMax))
+		visiting  inOrder[visited]
+		held      int
+		records   []entry.Record
+		unvisited = from
+	)
+	defer h.archive.NoteBuffer(int64(heldMax))()
+	defer visiting.abandon()
+	for {
+		if len(records) == 0 && from <= through {
+			c.Recent(unvisited)
+			h.mu.Lock()
+			records, _ = c.findLocked(from)
+			h.mu.Unlock()
+		}
+		if len(records) > 0 && visiting.len() < decodeAheadMax && held < heldMax {
+			piece, bytes := firstPiece(records)
+			next := piece[len(piece)-1].Revision + 1
+			records, from, held = records[len(piece):], next, held+bytes
+			visiting.start(func() (v visited, err error) {
+				err = h.decode(ctx, func() { v = visited{visit(piece), bytes, next} })
+				return v, err
+			})
+			continue
+		}
+		if visiting.len() == 0 {
+			return
+		}
+		v, _, err := visiting.next()
+		if err != nil || !v.inOrder() {
+			return
+		}
+		held, unvisited = held-v.bytes, v.next
+		yield.Yield()
+	}
+}
+
+// firstPiece returns the records that first reach pieceBytes once they are unpacked, or all.
+func firstPiece(records []entry.Record) (_ []entry.Record, bytes int) {
+	for i, r := range records {
+		if bytes += int(r.Size()); bytes >= pieceBytes {
+			return records[:i+1], bytes
+		}
+	}
+	return records, bytes
 }
 
 // Close lets go of what lingers for c.

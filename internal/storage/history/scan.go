@@ -353,15 +353,15 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit PackedVisitor
 			d.scratch, scratches = scratches[n-1], scratches[:n-1]
 		}
 		decoding.start(func() (decoded, error) {
-			if err := h.decoders.Acquire(ctx, 1); err != nil {
-				return d, err
-			}
-			defer h.decoders.Release(1)
-			yield.Yield()
-			records, err := b.Wanted(b.query, d.scratch)
-			if len(records) > 0 {
-				yield.Yield()
-				d.visit = visit(records, func(r entry.Record, i int, withPrevious bool) { b.Unpack(d.scratch, r, i, withPrevious) })
+			var err error
+			if ended := h.decode(ctx, func() {
+				var records []entry.Record
+				if records, err = b.Wanted(b.query, d.scratch); len(records) > 0 {
+					yield.Yield()
+					d.visit = visit(records, func(r entry.Record, i int, withPrevious bool) { b.Unpack(d.scratch, r, i, withPrevious) })
+				}
+			}); ended != nil {
+				return d, ended
 			}
 			return d, gapThrough(min(b.Last, b.query.Through), err)
 		})
@@ -373,6 +373,17 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit PackedVisitor
 		}
 	}
 	return drainTo(0)
+}
+
+// decode runs work as one of the decoders, unless ctx ends first.
+func (h *History) decode(ctx context.Context, work func()) error {
+	if err := h.decoders.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.decoders.Release(1)
+	yield.Yield()
+	work()
+	return nil
 }
 
 // explain turns the deletion of a chunk into the compaction that allowed it.
