@@ -226,8 +226,11 @@ func (s *Stream) queueEvents(w *watcher, p parcel, share share) bool {
 }
 
 // notifySoon has what is queued sent at the stream's next turn, or at once if it
-// fills a response.
-func (s *Stream) notifySoon() {
+// fills a response. If it may wait, that can be a later turn.
+func (s *Stream) notifySoon(mayWait bool) {
+	if !mayWait {
+		s.turnsSkipped.Store(turnsSkippedMax)
+	}
 	s.mu.Lock()
 	enough := s.queued > s.hub.options.responseBytes()
 	s.mu.Unlock()

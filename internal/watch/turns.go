@@ -16,6 +16,10 @@ const (
 	turnsTick       = time.Millisecond
 	turnsRound      = 64
 	turnsPerTickMin = 3
+	// A stream that has only a long pass's events lets up to turnsSkippedMax turns go by, until it has worthWritingBytes.
+	// Otherwise the writes to thousands of sockets would cost the same however slowly the pass goes.
+	turnsSkippedMax   = 7
+	worthWritingBytes = 96 << 10
 	// turnsMax bounds the streams that wait. Any more are woken at once.
 	turnsMax = 1 << 16
 )
@@ -27,7 +31,7 @@ const (
 // writes queue behind them all. So a few couriers serve them in turn.
 type turns struct {
 	streams chan *Stream
-	// longPasses counts those that have read the bucket. While there are any, turns
+	// longPasses counts those that are bulk work. While there are any, turns
 	// come at an even rate, so that events add up between them.
 	longPasses atomic.Int32
 }
@@ -54,6 +58,10 @@ func (t *turns) serve(ctx context.Context) {
 			select {
 			case s := <-t.streams:
 				s.awaitsTurn.Store(false)
+				if paced && s.skipsTurn() && t.join(s) {
+					continue
+				}
+				s.turnsSkipped.Store(0)
 				if sendAll([]*Stream{s}, nil); paced {
 					yield.Yield()
 				}
@@ -68,4 +76,11 @@ func (t *turns) serve(ctx context.Context) {
 		time.Sleep(time.Until(next))
 		next = time.Now().Add(turnsTick)
 	}
+}
+
+// skipsTurn reports whether s should wait for more events.
+func (s *Stream) skipsTurn() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queued < min(worthWritingBytes, s.hub.options.StreamBytes/8) && s.turnsSkipped.Add(1) <= turnsSkippedMax
 }
