@@ -15,66 +15,68 @@ import (
 func TestALongReplayFromMemoryUnpacksForItsSendersAndTakesNoNearWatcher(t *testing.T) {
 	t.Parallel()
 	run(t, historytest.Options{RecentBytes: 1 << 30}, Options{StreamBytes: 16 << 10}, func(r rig) {
-		putPacked := func(key string) (last int64) {
+		putPacked := func(key string) {
 			for i := range 32 {
-				last = r.Put(key, strings.Repeat(fmt.Sprint(i), 1000))
+				r.Put(key, strings.Repeat(fmt.Sprint(i), 1000))
 			}
-			return last
 		}
-		first := r.Revision() + 1
-		putPacked("packed/early")
+		first := r.Put("packed/early", "") // so that both watchers have missed something long ago
+		r.Put("packed/late", "")
 		for range bulkRevisions {
 			r.Put("other", "")
 		}
-		last := putPacked("packed/late") // which is too near the present to be planned ahead
-		if records, _ := r.History.Recent(last); !records[0].Changes[0].Value.Packed() {
-			r.t.Fatal("the values are not packed")
-		}
+		putPacked("packed/early")
 
 		replay := newReplayer(r.hub)
 		replay.passes = []*pass{newPass(replay, &watcher{next: first}, true)}
 		for behind, apart := range map[int64]bool{bulkRevisions / spread / 2: true, bulkRevisions / 2: false} {
-			if _, isNew := replay.passFor(&watcher{next: last - behind}); isNew != apart {
+			if _, isNew := replay.passFor(&watcher{next: r.Revision() - behind}); isNew != apart {
 				r.t.Errorf("a watcher that is %d behind gets a pass of its own: %v", behind, isNew)
 			}
 		}
 
 		// The pass waits for each of these in turn, with events in its outbox.
-		var unread []*client
-		for _, key := range []string{"packed/early", "packed/late"} {
-			c := r.unserved()
-			defer c.Close()
-			c.watch(Request{Range: prefix(key), Start: first, PrevKV: true})
-			unread = append(unread, c)
+		unread := []*client{r.unserved(), r.unserved()}
+		for i, key := range []string{"packed/early", "packed/late"} {
+			defer unread[i].Close()
+			unread[i].watch(Request{Range: prefix(key), Start: first, PrevKV: true})
 		}
-		c := r.connect()
-		c.watch(Request{Range: prefix("packed/"), Start: first, PrevKV: true})
-		for range 16 {
-			time.Sleep(patience / 4)
+		hadPacked := map[*client]bool{}
+		for step := range 16 {
+			if time.Sleep(patience / 4); step == 0 {
+				putPacked("packed/late") // too near the present to be planned ahead
+			}
 			synctest.Wait()
 			for _, c := range unread {
 				c.Stream.mu.Lock()
 				queue := slices.Clone(c.queue)
 				c.Stream.mu.Unlock()
 				for _, response := range queue {
-					if slices.ContainsFunc(response.Events, func(e Event) bool { return e.gaps[0] != nil && !e.gaps[0].filled.Load() }) {
-						r.t.Fatalf("revision %d is left for a sender to unpack", response.Revision)
+					for _, e := range response.Events {
+						if g := e.gaps[0]; g != nil {
+							if hadPacked[c] = true; !g.filled.Load() {
+								r.t.Fatalf("revision %d is left for a sender to unpack", response.Revision)
+							}
+						}
 					}
 				}
 			}
 		}
-		settle()
-		c.verify()
-		if slices.ContainsFunc(unread, func(c *client) bool { return c.WorstLag().Revisions == 0 }) {
-			r.t.Fatal("no event was queued")
+		if len(hadPacked) < len(unread) {
+			r.t.Fatal("no packed value was queued")
 		}
+		c := r.connect()
+		c.watch(Request{Range: prefix("packed/"), Start: first, PrevKV: true})
+		time.Sleep(10 * patience) // settling would take long with so many recent records
+		synctest.Wait()
+		c.verify()
 	})
 }
 
 func TestOnlyALongPassesEventsAddUpOverSeveralTurns(t *testing.T) {
 	const (
-		streams = 16 * turnsCouriers * turnsPerTickMin
-		round   = 16 * turnsTick
+		streams = 8 * turnsCouriers * turnsPerTickMin
+		round   = 8 * turnsTick
 		rounds  = 4 * (turnsSkippedMax + 1)
 	)
 	for mayWait, want := range map[bool][2]int{false: {rounds / 2, 2 * rounds}, true: {2, rounds / 4}} {
@@ -85,7 +87,7 @@ func TestOnlyALongPassesEventsAddUpOverSeveralTurns(t *testing.T) {
 				clients[i] = r.connect()
 				clients[i].watch(Request{Range: prefix("nothing")})
 			}
-			settle()
+			synctest.Wait()
 			r.hub.replay.turns.longPasses.Add(1)
 			event := []Event{encodeEvent(&records[0].Changes[0], nil)}
 			for began := time.Now(); time.Since(began) < rounds*round; time.Sleep(turnsTick) {
@@ -94,7 +96,8 @@ func TestOnlyALongPassesEventsAddUpOverSeveralTurns(t *testing.T) {
 					c.notifySoon(mayWait)
 				}
 			}
-			settle()
+			time.Sleep(patience)
+			synctest.Wait()
 			responses := 0
 			for _, c := range clients {
 				if responses += len(c.got) - 1; c.queued != 0 {

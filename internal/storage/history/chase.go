@@ -82,8 +82,8 @@ func (c *Chase) Scan(ctx context.Context, from int64, keys chunk.Ranges, visit P
 	return through, err
 }
 
-// ScanRecent visits the records from from through through, for as long as Recent has them. They come in pieces, by way of the
-// decoders, so that unpacking their values is spread and bounded as it is for a Scan.
+// ScanRecent visits the records from from through through, for as long as Recent has them. They come in pieces,
+// so that unpacking their values is spread and bounded as it is for a Scan.
 func (c *Chase) ScanRecent(ctx context.Context, from, through int64, visit Visitor) {
 	type visited struct {
 		inOrder func() bool
@@ -112,7 +112,7 @@ func (c *Chase) ScanRecent(ctx context.Context, from, through int64, visit Visit
 			next := piece[len(piece)-1].Revision + 1
 			records, from, held = records[len(piece):], next, held+bytes
 			visiting.start(func() (v visited, err error) {
-				err = h.decode(ctx, func() { v = visited{visit(piece), bytes, next} })
+				err = h.unpackers.do(ctx, func() { v = visited{visit(piece), bytes, next} })
 				return v, err
 			})
 			continue

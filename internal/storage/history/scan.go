@@ -24,9 +24,6 @@ const (
 	cachedScanBytesMax = 64 << 20
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 256
-	// decodersMax bounds the cores that decompress for all readers: with more, a
-	// burst of blocks leaves none for the writes.
-	decodersMax = 4
 	// A reader holds so many blocks decompressed at most, and so many bytes and a block.
 	decodeAheadMax      = 32
 	decodeAheadBytesMax = 12 << 20
@@ -354,7 +351,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit PackedVisitor
 		}
 		decoding.start(func() (decoded, error) {
 			var err error
-			if ended := h.decode(ctx, func() {
+			if ended := h.decoders.do(ctx, func() {
 				var records []entry.Record
 				if records, err = b.Wanted(b.query, d.scratch); len(records) > 0 {
 					yield.Yield()
@@ -373,17 +370,6 @@ func (h *History) read(ctx context.Context, fetches []fetch, visit PackedVisitor
 		}
 	}
 	return drainTo(0)
-}
-
-// decode runs work as one of the decoders, unless ctx ends first.
-func (h *History) decode(ctx context.Context, work func()) error {
-	if err := h.decoders.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer h.decoders.Release(1)
-	yield.Yield()
-	work()
-	return nil
 }
 
 // explain turns the deletion of a chunk into the compaction that allowed it.
