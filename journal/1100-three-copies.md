@@ -1,5 +1,7 @@
 # The leader sends about three copies
 
+One planner now chooses these routes: see [1500](1500-a-follower-that-is-behind-gains.md).
+
 Decision: relaying starts at 32 MiB a second, and a relay is judged against the other nodes, never by the clock alone. 2027-01-10.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The log waits for a laggard, and the writes do not
 
+The log is no longer kept for a full node that would restore sooner: see [1500](1500-a-follower-that-is-behind-gains.md).
+
 Decision: the leader and the relays keep the entries that a slow follower lacks, up to the backlog's size in real bytes. Nothing paces the writers for it. 2027-01-10.
 
 ## The problem

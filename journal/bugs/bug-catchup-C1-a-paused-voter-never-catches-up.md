@@ -1,11 +1,14 @@
 # catchup-C1: a voter that was paused for 3 s never catches up
 
-**Found by** an independent study of catching up, on v0.5.0. It is open, as known issue 55.
+**Found by** an independent study of catching up, on v0.5.0. It was known issue 55.
 
-**How it shows.** With the leader's link 70% full, the voter ran at 0.8 of the write rate for good, and the p99 of the leader's own clients passed a second.
+**How it showed.** With the leader's link 70% full, the voter ran at 0.8 of the write rate for good, and the p99 of the leader's own clients passed a second.
 
-**Cause.** Once the voter lags, a light node of its zone becomes the inlet and gets a second whole stream from the leader, which also takes the uploads back. The voter gets what is left of that link.
+**Cause.** Once the voter lagged, a light node of its zone became the inlet and got a second whole stream from the leader, which also took the uploads back. The voter got what was left of that link.
 
-**What was tried.** In a trial build the other voter fed the laggard and its zone, and it was current in 4.3 s, or in 2.9 s with the smaller batches of catchup-C2. Restoring it instead did not help. Neither is merged.
+**Fix.** Another follower feeds a node that is behind, and its zone's light nodes get thin entries. [Page 1500](../1500-a-follower-that-is-behind-gains.md) has the design and the runs.
+In the study's script the voter now takes in three times the write rate, and votes 2.4 s after it wakes.
 
-**Test.** None: it takes one link that all of a node's streams and its uploads share.
+**Test.** `TestAPausedVoterIsSoonBackThoughTheLeadersLinkIsFull` and the other stories in `test/sim/gaining_test.go`. The first catches the planted mistake "the leader feeds a node that is behind".
+
+**Cost.** While it feeds, the other voter's link is full, and every commit needs that voter. No format changes.
