@@ -9,7 +9,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math/rand"
+	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -55,7 +55,7 @@ func main() {
 		nodes = append(nodes, pb.NewKVClient(c))
 	}
 	noise := make([]byte, 64<<20)
-	rand.Read(noise)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	seen, wins := make([]atomic.Int64, *hot+coldKeys), make([][]win, *hot+coldKeys)
 	var won, lost, failed, waiting, dropped atomic.Int64
 	var mu sync.Mutex
@@ -64,7 +64,7 @@ func main() {
 	name := func(k int) []byte { return fmt.Appendf(nil, "k/%06d", k) }
 	update := func(node pb.KVClient, k int, base int64) {
 		defer waiting.Add(-1)
-		key, at := name(k), rand.Intn(len(noise)-*size)
+		key, at := name(k), rand.IntN(len(noise)-*size)
 		for ; ; base = seen[k].Load() {
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
@@ -114,11 +114,11 @@ func main() {
 			base := seen[k].Load()
 			if *hot == 0 { // the control: as many round trips, and no loser
 				for range 2 {
-					update(nodes[rand.Intn(len(nodes))], k, seen[k].Load())
+					update(nodes[rand.IntN(len(nodes))], k, seen[k].Load())
 				}
 			} else {
 				for range 2 {
-					both.Go(func() { update(nodes[rand.Intn(len(nodes))], k, base) })
+					both.Go(func() { update(nodes[rand.IntN(len(nodes))], k, base) })
 				}
 			}
 			both.Wait()
@@ -132,9 +132,9 @@ func main() {
 	go func() {
 		for i := 0; !ended.Load(); i++ {
 			time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
-			k := *hot + rand.Intn(coldKeys)
+			k := *hot + rand.IntN(coldKeys)
 			if rand.Float64()*float64(*rate) < float64(*hot)**each {
-				k = rand.Intn(*hot)
+				k = rand.IntN(*hot)
 			}
 			if waiting.Load() >= 40000 {
 				dropped.Add(1)
