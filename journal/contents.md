@@ -482,6 +482,7 @@ Each is true of the commits that it names.
 - [A run](runs/run-2027-01-10-what-the-fixes-since-v0.5.0-cost.md) What the fixes since v0.5.0 cost
 - [1511](1511-how-fast-a-follower-takes-in-the-stream.md) How fast a follower takes in the stream
 - [1500](1500-a-follower-that-is-behind-gains.md) A follower that is behind gains
+- [1541](1541-walking-millions-of-keys.md) Walking millions of keys
 
 ## Bugs
 

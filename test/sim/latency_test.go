@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // slowBucketPlan cuts about twenty chunks a second, and its memory holds three seconds of writes.
@@ -114,6 +116,45 @@ func outlastSlowPuts(t *testing.T, p plan) {
 	})
 }
 
+// failSlowBucket returns for how long the leader had writes wait, from when a slow bucket failed until after the lease had lapsed.
+func (w *world) failSlowBucket() (held time.Duration) {
+	w.awaitOutageLease()
+	w.slowPuts(2 * second)
+	w.runFor(20 * second)
+	leader, heal := w.holder().process, refusedPuts(w, nil)
+	for end := w.now + 16*second; w.now < end; w.runFor(10 * ms) {
+		if !leader.replica.Route().Accepting {
+			held += 10 * ms
+		}
+	}
+	heal()
+	w.slowPuts(0)
+	w.awaitDrained()
+	return held
+}
+
+func TestWritesDoNotWaitForTheLeaseToLapseWhenASlowBucketFails(t *testing.T) {
+	tellTimes(t, 2, slowBucketPlan(), func(w *world) { w.expect(w.failSlowBucket() < second, "writes wait for under a second") })
+}
+
+// busySlowBucketPlan writes several backlogs' worth before a slow bucket's silence counts as an outage.
+func busySlowBucketPlan() plan {
+	p := slowBucketPlan()
+	p.requestGap /= 2
+	return p
+}
+
+func TestHeavyWritesWaitOnlyUntilASlowBucketCountsAsFailed(t *testing.T) {
+	tellTimes(t, 1, busySlowBucketPlan(), func(w *world) {
+		w.expect(w.failSlowBucket() < 7*second, "writes wait no longer than a second and two of the slowest puts")
+	})
+}
+
+func TestNoWriteWaitsWhenASlowBucketFails(t *testing.T) {
+	known.Bug(t, "A1", "not so: no write waits")
+	tellTimes(t, 1, busySlowBucketPlan(), func(w *world) { w.expect(w.failSlowBucket() == 0, "no write waits") })
+}
+
 func TestADrainOfHeavyWritesLeavesThemRoomOnTheLink(t *testing.T) {
 	p := tenFleetsPlan()
 	p.spillTime = 100 * ms
@@ -162,6 +203,10 @@ func init() {
 			{"replication/protocol/backlog.go", "b.slowThrough = l.log.lastIndex()", ""}}},
 		mistake{name: "a slow bucket's backlog counts by its size if the disks are full", story: "TestHeavyWritesOutlastSlowPutsWithNoRoom", edits: []edit{
 			{"replication/protocol/backlog.go", "l.head.Tip.Index < l.backlog.slowThrough", "l.head.Tip.Index < l.backlog.slowThrough && !l.backlog.disksFull"}}},
+		mistake{name: "a slow bucket's failed chunks count against the backlog again", story: "TestWritesDoNotWaitForTheLeaseToLapse", edits: []edit{
+			{"replication/protocol/backlog.go", "if late && slow {", "if false {"}}},
+		mistake{name: "a slow bucket's spill is excused only once the lease lapses", story: "TestHeavyWritesWaitOnlyUntil", edits: []edit{
+			{"replication/protocol/backlog.go", "case outage && slow:", "case false:"}}},
 		mistake{name: "the window opens slowly to a slow bucket", story: "TestHeavyWritesOutlastSlowPuts", edits: []edit{
 			{"replication/upload/queue.go", "took <= q.Timeout && q.source.BucketSlow()", "false"}}},
 		mistake{name: "a drain of heavy writes goes at full speed", story: "TestADrainOfHeavyWrites", edits: []edit{
