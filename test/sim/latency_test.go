@@ -133,26 +133,9 @@ func (w *world) failSlowBucket() (held time.Duration) {
 	return held
 }
 
-func TestWritesDoNotWaitForTheLeaseToLapseWhenASlowBucketFails(t *testing.T) {
-	tellTimes(t, 2, slowBucketPlan(), func(w *world) { w.expect(w.failSlowBucket() < second, "writes wait for under a second") })
-}
-
-// busySlowBucketPlan writes several backlogs' worth before a slow bucket's silence counts as an outage.
-func busySlowBucketPlan() plan {
-	p := slowBucketPlan()
-	p.requestGap /= 2
-	return p
-}
-
-func TestHeavyWritesWaitOnlyUntilASlowBucketCountsAsFailed(t *testing.T) {
-	tellTimes(t, 1, busySlowBucketPlan(), func(w *world) {
-		w.expect(w.failSlowBucket() < 7*second, "writes wait no longer than a second and two of the slowest puts")
-	})
-}
-
 func TestNoWriteWaitsWhenASlowBucketFails(t *testing.T) {
 	known.Bug(t, "A1", "not so: no write waits")
-	tellTimes(t, 1, busySlowBucketPlan(), func(w *world) { w.expect(w.failSlowBucket() == 0, "no write waits") })
+	tellTimes(t, 1, slowBucketPlan(), func(w *world) { w.expect(w.failSlowBucket() == 0, "no write waits") })
 }
 
 func TestADrainOfHeavyWritesLeavesThemRoomOnTheLink(t *testing.T) {
@@ -203,10 +186,6 @@ func init() {
 			{"replication/protocol/backlog.go", "b.slowThrough = l.log.lastIndex()", ""}}},
 		mistake{name: "a slow bucket's backlog counts by its size if the disks are full", story: "TestHeavyWritesOutlastSlowPutsWithNoRoom", edits: []edit{
 			{"replication/protocol/backlog.go", "l.head.Tip.Index < l.backlog.slowThrough", "l.head.Tip.Index < l.backlog.slowThrough && !l.backlog.disksFull"}}},
-		mistake{name: "a slow bucket's failed chunks count against the backlog again", story: "TestWritesDoNotWaitForTheLeaseToLapse", edits: []edit{
-			{"replication/protocol/backlog.go", "if late && slow {", "if false {"}}},
-		mistake{name: "a slow bucket's spill is excused only once the lease lapses", story: "TestHeavyWritesWaitOnlyUntil", edits: []edit{
-			{"replication/protocol/backlog.go", "case outage && slow:", "case false:"}}},
 		mistake{name: "the window opens slowly to a slow bucket", story: "TestHeavyWritesOutlastSlowPuts", edits: []edit{
 			{"replication/upload/queue.go", "took <= q.Timeout && q.source.BucketSlow()", "false"}}},
 		mistake{name: "a drain of heavy writes goes at full speed", story: "TestADrainOfHeavyWrites", edits: []edit{

@@ -93,13 +93,9 @@ func (l *leader) planSpill() {
 	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
 	late := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
 	outage := late && !l.chunksLand()
-	slow := l.head.Tip.Index < b.slowThrough
 	grown := l.spill.size - b.spilled
 	switch {
 	case l.spill.size == 0, outage && !l.leased():
-		b.excused = l.spill.size
-	case outage && slow:
-		// A slow bucket is late only after seconds, in which the spill has grown beyond what is on its way. The link was not to blame.
 		b.excused = l.spill.size
 	case grown < 0:
 		b.excused = max(b.excused+grown/drainShare, 0)
@@ -108,9 +104,6 @@ func (l *leader) planSpill() {
 	}
 	if outage {
 		b.excused = max(b.excused+b.inDoubt, l.spilledOnTheWay()) // which is cut anew if its upload fails
-	}
-	if late && slow { // its uploads fail, and are cut anew, long before that counts as an outage
-		b.excused = max(b.excused, l.spilledOnTheWay())
 	}
 	if outage || !late {
 		b.inDoubt = 0
