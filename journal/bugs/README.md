@@ -689,3 +689,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K157](bug-K157b-slow-puts-and-a-full-disk.md) K157b: slow puts still filled the backlog on a disk with no room to spill
 - [vouch-1](bug-vouch-1-no-peer-vouches-for-a-large-store.md) vouch-1: with tens of gigabytes no peer vouched, so each stop read the whole bucket
 - [A1](bug-A1-a-slow-bucket-fails.md) A1: writes stopped when a slow bucket failed altogether
+- [hot](bug-hot-keys-one-turn-starved-other-nodes.md) With one turn for each key, other nodes' callers starved
