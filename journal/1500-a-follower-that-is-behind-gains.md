@@ -56,6 +56,21 @@ These are single runs of the rig on six cores of a busy machine. Times count fro
 After pauses of 3 and 10 s the victim used 96 to 99% of what the feeder's link had room for, so that link is now the limit. The leader sent 50 to 54 MB a second, against v0.5.0's 79.
 [Page 1570](1570-ten-times-through-a-stall.md) has the nine machines.
 
+## What each change gains by itself
+
+One run each, in this order, later than those above.
+
+| fault | build | speed | votes after | worst p99 |
+|---|---|---|---|---|
+| pause of 3 s | smaller batches only (e9db895d) | 1.51 | 6.2 s | 515 ms |
+| | and the planner, with a voter that feeds (4bfc7090) | 2.06 | 3.2 s | 66 ms |
+| | everything, but the feeder still uploads | 2.16 | 3.0 s | 39 ms |
+| | everything | 2.94 | 2.5 s | 128 ms |
+| empty disk | everything, but the values do not wait | 1.37 | 7.5 s | 227 ms |
+| | everything | 1.34 | 5.3 s | 430 ms |
+
+**Moving the uploads is a trade.** It brought the seat back half a second sooner, but the worst p99 was 128 to 190 ms in three runs with it, and 39 and 66 ms in two without. It stays for now, since it is what ran on nine machines. It needs more runs.
+
 ## In the simulation
 
 Each node can now have one link that all its streams share. `test/sim/gaining_test.go` fills the leader's to 70%, with light nodes that want one key or all, and with uploads on that link or off it. These are the ranges of eight tellings each.
@@ -74,6 +89,6 @@ Eight planted mistakes go with these stories. In 89 of the 500 seeds of `TestSha
 
 ## What is missed
 
-- **The others' p99 was to double at most.** It does so in the simulation, over the whole fault and 8 s more. On real processes the worst second's was 4 to 11 times that of a calm run, for all but the shortest pause. Presumably commits wait for the feeder, which is half of the quorum while its link is full. Holding that link to nine tenths was not tried.
+- **The others' p99 was to double at most.** It does so in the simulation, over the whole fault and 8 s more. On real processes the worst second's was 4 to 19 times that of a calm run, for all but the shortest pause. The first guess was the feeder's full link, but that was as full in the run with 39 ms. So the uploads that return to the leader's link are the likelier cause. Pacing them was not tried.
 - **If the feeder dies while the laggard has no seat,** the leader has no voter left, and writes waited 2 s.
 - **A restore that never ends still keeps a light node from the seat** ([R6](bugs/bug-replication-R6-a-stuck-restore-keeps-a-seat.md)). That is not a matter of routes. [R1](bugs/bug-replication-R1-reads-hang-behind-a-relay.md) was, and needed one more rule.
