@@ -483,6 +483,7 @@ Each is true of the commits that it names.
 - [1511](1511-how-fast-a-follower-takes-in-the-stream.md) How fast a follower takes in the stream
 - [1500](1500-a-follower-that-is-behind-gains.md) A follower that is behind gains
 - [1541](1541-walking-millions-of-keys.md) Walking millions of keys
+- [1530](1530-a-storm-from-memory.md) A storm from memory is bulk work too
 
 ## Bugs
 
