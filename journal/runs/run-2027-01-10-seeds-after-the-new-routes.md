@@ -10,7 +10,8 @@ Each search ran about the same number of seeds, in batches of 100, and not its u
 | f3e70200, with the changes of 1f624120 | `TestLaggardSeeds` | 3200000000 | 3,200 | 3,200 | 0 |
 | 1f624120 | those fourteen | 3300000000 | 3,000 to 3,300 | 44,100 | 2 |
 
-That is not yet 50,000 seeds of any one search.
+That is not yet 50,000 seeds of any one search, and 78dffa93, 841f705e and c7158a91 have changed the protocol since.
+CI's own seeds of all fifteen searches pass on c919b97c and on a1b7cde9. On c7158a91 eleven pass, and those of succession, trusted disks, unclaimed heirs and zones were stopped before their verdicts.
 
 | search and seed | what failed | on a747acb9 | since |
 |---|---|---|---|
@@ -37,7 +38,7 @@ On a busy machine, 50,000 seeds cost so many core-minutes:
 
 ## The tests that changed
 
-A reader who wrote none of them read every change to an existing test from a747acb9 to c919b97c. A second one read the two commits that came of this, b908afdb and 1f624120, and found them as strict.
+A reader who wrote none of them read every change to an existing test from a747acb9 to a1b7cde9. A second one read the two commits that came of this, b908afdb and 1f624120, and found them as strict.
 
 | commit | what changed | verdict |
 |---|---|---|
