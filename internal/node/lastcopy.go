@@ -116,7 +116,6 @@ func (m *member) findOtherCopy(ctx context.Context, peer vouching) error {
 		return nil
 	case holdsKeys:
 		// The cluster goes on, so this machine may be about to be replaced. Only a read of every value shows that it can be.
-		peer.begin()
 		return peer.or(ctx, func(ctx context.Context) error { return m.archive.CheckNow(ctx, repairTimeout-askTimeout) })
 	}
 	err := m.archive.CheckNow(ctx, lastReadTimeout)

@@ -147,8 +147,9 @@ func newVouching(ctx context.Context, prove func(context.Context) bool) (_ vouch
 	return vouching{begin, vouched}, func() { cancel(); proving.Wait() }
 }
 
-// or returns nil as soon as another node has vouched, and else what check does.
+// or begins the proof if need be. It returns nil as soon as another node has vouched, and else what check does.
 func (v vouching) or(ctx context.Context, check func(context.Context) error) error {
+	v.begin()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(v.vouched, cancel)()

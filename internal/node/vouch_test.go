@@ -71,7 +71,6 @@ func TestOnlyAProofEndsTheReadOfTheBucket(t *testing.T) {
 			peer, end := newVouching(t.Context(), func(context.Context) bool { time.Sleep(10 * time.Second); return proved })
 			defer end()
 			began := time.Now()
-			peer.begin()
 			err := peer.or(t.Context(), func(ctx context.Context) error {
 				select {
 				case <-ctx.Done():
