@@ -1,6 +1,6 @@
 # The last run at full size
 
-2027-01-10.
+2027-01-10. [Page 1570](1570-ten-times-through-a-stall.md) has later runs.
 
 ## The questions
 

@@ -690,3 +690,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [vouch-1](bug-vouch-1-no-peer-vouches-for-a-large-store.md) vouch-1: with tens of gigabytes no peer vouched, so each stop read the whole bucket
 - [A1](bug-A1-a-slow-bucket-fails.md) A1: writes stopped when a slow bucket failed altogether
 - [hot](bug-hot-keys-one-turn-starved-other-nodes.md) With one turn for each key, other nodes' callers starved
+- [bulk-1](bug-bulk-1-several-laggards-share-one-feeder.md) bulk-1: after a bulk load, several full nodes stayed behind for minutes
+- [vouch-2](bug-vouch-2-a-missed-question-costs-the-whole-bucket.md) vouch-2: if no peer answered the first question, a stop read the whole bucket
