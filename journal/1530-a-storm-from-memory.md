@@ -60,7 +60,7 @@ The same seven cores at 7,000 writes a second, with 35 s of history, one run eac
 | 2 to 4 | 30 | 0.6 | 11 | 4.8; 36 |
 
 At 12,000 a second the calm load fills the cores by itself. Neither build had caught up when it was stopped, after 115 s before and 70 s with changes 2 and 3. The writes kept their rate.
-No brake that follows the writes was built, and the storm at ten times was not run again. Nor was the whole hour.
+No brake that follows the writes was built, and [page 1570](1570-ten-times-through-a-stall.md) has the storm at ten times, and the whole hour.
 
 ## What it costs
 

@@ -59,4 +59,4 @@ Three real nodes ran a sixteenth, on three cores: 1,875 of the fleet's writes a 
 - A head that takes a second longer than twice the last is still taken for the start of an outage, so a few seconds are spilled as the bucket turns slow. So is what passes half of the memory after a kill.
 - A call to a peer ends after 5 s of silence. With puts of over 4.5 s the leader uploads by itself.
 - A follower uploads a spilled chunk only if its own file ends where the leader's does.
-- 30,000 writes a second were not run.
+- [Page 1570](1570-ten-times-through-a-stall.md) has the runs at 30,000 writes a second.

@@ -9,7 +9,7 @@ One machine holds neither the target's 41 GB nor its processes, and its nodes sh
 1. **Between those machines, does one TCP connection bind the stream? How full is the leader's link, second by second? And where does a write's time go while nothing stalls?** A first run asks that of the prototypes for catching up.
 2. **Does the finished build hold 30,000 writes a second for ten minutes, and come back within 10 s of each fault? At what rate does it break?**
 
-**The rate now holds, also through each fault, and every key was audited. The p99 is 153 ms, where the goal was 82, and half of the faults took longer than 10 s to pass.** One run went badly, and was given up.
+**The rate now holds, also through each fault, and every key was audited. The p99 is 153 ms, where the goal was 82, and three faults of seven took longer than 10 s to pass.** One run went badly, and was given up.
 
 ## The runs
 
@@ -101,6 +101,25 @@ This run had no compaction, so that the storm had its history. Its calm first mi
 | a slow bucket's backlog counts by its memory | 30,000 writes a second with puts of 2 s, where run 5 made 16,000 | [1540](1540-a-bucket-that-takes-seconds.md) |
 | less garbage, and more room for it | the leader collects every 11 to 15 s, where it was 6 | [1571](1571-half-as-many-collections.md) |
 | a replay is bulk work | see its page | [1530](1530-a-storm-from-memory.md) |
+
+## At the fleet's own size
+
+The two builds took turns on a quiet machine of 32 cores, with the commands of [the manual](../docs/performance.md). The first four rows are of a1c77ee7, and the last two of 33b61e7c.
+
+| | v0.5.0 | now |
+|---|---|---|
+| median, ms | 2.17, 2.31, 2.16, 2.28, 2.54 | 2.25, 2.12, 2.27, 2.13, 2.35 |
+| p99, ms | 6.3, 7.0, 5.9, 6.7, 7.3 | 6.5, 6.2, 6.5, 5.8, 7.2 |
+| cores | 3.30, 3.28, 3.26, 3.28, 3.41 | 3.30, 3.23, 3.21, 3.25, 3.29 |
+| thousands of small writes a second | 219, 221, 223, 237, 183 | 219, 240, 246, 245, 230 |
+| a kill, behind the proxy, ms | 289, 235, 228 | 257, 269, 179 |
+| a pause, likewise | 517, 386, 407 | 435, 419, 412 |
+
+Each median is within v0.5.0's range, or better. 33b61e7c made 191, 216 and 197 thousand small writes, against 216, 194 and 235.
+
+The storm of a whole hour ran once on that machine: `bench storm --parts storm --history 1h --tasks 4 --warm-up 2s --calm 8s --no-disk-check --bucket-dir /dev/shm --cairn-flag=--snapshot-bytes=20000000000`.
+The last of 50,000 watchers was current after 49.8 s, and half after 46.8, against a floor of 20.5. The writes' p99 went from 5.8 to 14.2 ms. Each node that served them read 1.1 times the history.
+It had a tenth of the keys, and used the sockets directly, so it does not compare with an outside run of v0.5.0 that took 214 s.
 
 ## What stands in the way
 

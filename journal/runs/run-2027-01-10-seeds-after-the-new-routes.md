@@ -2,15 +2,16 @@
 
 ## The seeds
 
-Each search ran about the same number of seeds, in batches of 100, and not its usual share. **No seed lost a write or gave a wrong answer.** Five failed a rule about progress.
+Each search ran about the same number of seeds, in batches of 100, and not its usual share. **No seed lost a write or gave a wrong answer.** Eight failed a rule about progress.
 
 | build | searches | first seed | seeds of each | seeds | failed |
 |---|---|---|---|---|---|
 | f3e70200 | thirteen | 3100000000 | 4,200 to 4,500 | 56,700 | 3 |
 | f3e70200, with the changes of 1f624120 | `TestLaggardSeeds` | 3200000000 | 3,200 | 3,200 | 0 |
 | 1f624120 | those fourteen | 3300000000 | 3,000 to 3,300 | 44,100 | 2 |
+| 9a75f8f5, whose protocol is the final one | all fifteen | 3400000000 | 9,200 to 9,400 | 139,600 | 3 |
 
-That is not yet 50,000 seeds of any one search, and 78dffa93, 841f705e and c7158a91 have changed the protocol since.
+That is not 50,000 seeds of any one search. c7158a91 was taken back.
 CI's own seeds of all fifteen searches pass on c919b97c and on a1b7cde9. On c7158a91 eleven pass, and those of succession, trusted disks, unclaimed heirs and zones were stopped before their verdicts.
 
 | search and seed | what failed | on a747acb9 | since |
@@ -20,6 +21,8 @@ CI's own seeds of all fifteen searches pass on c919b97c and on a1b7cde9. On c715
 | `TestOutageSeeds`, 3100000928 | A restore took over a minute. | takes another course | [Known, and open](../bugs/bug-seeds-4-two-stalls-in-60000-seeds.md#later-seeds). |
 | `TestGuestSeeds`, 3300001083 | The same. | not run | The same. |
 | `TestCutSeeds`, 3300002351 | The smaller side of a cut won first. | fails | The same page. |
+| `TestOutageSeeds`, 3400000802 and 3400005122 | A restore took over 30 s. | not run | The same page. |
+| `TestLightSeeds`, 3400005530 | No write was confirmed for 5 s. | not run | Open, and not traced. |
 
 Seed 2710049967 of `TestSeeds` fails on a747acb9, and passes since [22d597c3](../bugs/bug-stories-4-petitions-that-come-and-go.md).
 Three marked seeds do not show their bugs on 1f624120, though nobody has mended those: 990026337, 1400100206 and 1509000556. So `-known` fails for them until new seeds are found.
